@@ -8,7 +8,10 @@ Status: fixed, except for the cases below. Severity 2. Found by an independent m
 
 **Fix:** When the device gets a new MTU and the bridge still has its previous one, overlayd gives the bridge the smallest MTU of its ports, as Linux would.
 
-**What remains**, by reading: overlayd overwrites an MTU that is set in the milliseconds between its listing and its own change, and cannot tell the operator's change of a device with `dev` from
-one that follows the lower device. Setting the MTU before the device joins its bridge avoids both.
+**A race in that fix** failed the test in a loaded CI run: overlayd overwrote an MTU that was set between its listing and its own change. It now leaves a device that is down and its bridge
+alone. For one that is up, it reads the replaced MTU from the link notifications, because rtnetlink has no compare-and-swap.
 
-**Test:** `tests/regression/adoption/late-vxlan-mtu-drops-frames.py`.
+**What remains**, by reading: overlayd cannot tell the operator's change of a running device with `dev` from one that follows the lower device. It also overwrites a bridge's own MTU that is set
+during the three requests that fix it. Setting the MTUs before the device is up avoids both.
+
+**Tests:** `tests/regression/adoption/late-vxlan-mtu-drops-frames.py`, `TunnelMtuTest`.

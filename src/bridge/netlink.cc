@@ -326,6 +326,24 @@ Link Netlink::get_link(const std::string& name) {
   return links.at(0);
 }
 
+uint32_t Netlink::exchange_mtu(const Link& link, uint32_t mtu) {
+  // rtnetlink has no compare-and-swap, but it queues a change's notification before the next
+  // change.
+  constexpr std::string_view kOperation = "subscribe to changes of MTUs";
+  const io::NetlinkSocket monitor = io::open_netlink_socket(NETLINK_ROUTE);
+  check_netlink_result(nl_socket_add_membership(monitor.get(), RTNLGRP_LINK), kOperation);
+  check_netlink_result(nl_socket_set_nonblocking(monitor.get()), kOperation);
+  // This turns off the sequence check, which notifications would fail.
+  nl_socket_disable_auto_ack(monitor.get());
+  std::vector<Link> states = {link, get_link(link.name)};
+  set_mtu(link.ifindex, mtu);
+  while (receive_entries(monitor.get(), append_link, &states) >= 0) {
+  }
+  std::erase_if(
+      states, [&](const Link& state) { return state.ifindex != link.ifindex || state.mtu == mtu; });
+  return states.empty() ? mtu : states.back().mtu;
+}
+
 void Netlink::set_link_up(int ifindex, bool is_up) {
   change_link(socket_.get(), ifindex, [&](rtnl_link* changes) {
     (is_up ? rtnl_link_set_flags : rtnl_link_unset_flags)(changes, IFF_UP);

@@ -111,6 +111,8 @@ class Netlink {
   /// The device then has each packet by the time that its transmission returns.
   void remove_qdisc(int ifindex);
   void set_mtu(int ifindex, uint32_t mtu);
+  /// Returns the device's last other MTU, even if another process has set it since `link` was read.
+  uint32_t exchange_mtu(const Link& link, uint32_t mtu);
   /// Makes a bridge port a permanent multicast router port.
   void set_multicast_router(int ifindex);
   void add_alternative_name(int ifindex, const std::string& name);

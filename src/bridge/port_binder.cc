@@ -804,33 +804,32 @@ void PortBinder::attach_tunnel(const VxlanNetwork& network, std::span<const Link
     attach_device(tunnel, device);
     return;
   }
-  // A device that follows the MTU of its lower device keeps its first value.
-  if (tunnel.mtu < max_mtu && (raised_from_mtu == 0 || max_mtu == tunnel.max_mtu)) {
-    device.original_mtu = tunnel.mtu;
-  }
-  if (raised_from_mtu != 0 && device.original_mtu != raised_from_mtu &&
-      network.bridge.mtu == raised_from_mtu) {
-    // The bridge would have followed the operator's new MTU if its own were not fixed.
-    uint32_t bridge_mtu = tunnel.mtu;
-    for (const Link& port : network.guest_ports) {
-      bridge_mtu = std::min(bridge_mtu, port.mtu);
+  const bool has_lower_device = max_mtu < tunnel.max_mtu;
+  const auto record_mtu = [&](uint32_t mtu) {
+    // A device that follows the MTU of its lower device keeps its first value.
+    if (mtu < max_mtu && (!has_lower_device || (raised_from_mtu == 0 && tunnel.is_up))) {
+      record_failure(network.bridge,
+                     [&] { follow_tunnel_mtu(netlink_, network, device.original_mtu, mtu); });
+      device.original_mtu = mtu;
     }
-    record_failure(network.bridge, [&] { netlink_.set_mtu(network.bridge.ifindex, bridge_mtu); });
-  }
-  device.tunnel_ifindex = max_mtu < tunnel.max_mtu ? std::max(tunnel.mtu, max_mtu) : 0;
-  attach_device(tunnel, device);
-  bridge.tunnel_ifindex = tunnel.ifindex;
+    attach_device(tunnel, device);
+  };
+  device.tunnel_ifindex = has_lower_device ? std::max(tunnel.mtu, max_mtu) : 0;
+  record_mtu(tunnel.mtu);
+  // A device that is down gets no frames, and the operator may be about to set its MTU.
+  const bool is_deferred = !tunnel.is_up && tunnel.mtu < max_mtu;
+  bridge.tunnel_ifindex = is_deferred ? 0 : tunnel.ifindex;
   uint32_t tunnel_mtu = tunnel.mtu;
   // This causes link events and so another call, so it is not repeated after a failure.
-  if (get_entry(network.bridge) != bridge) {
+  if (!is_deferred && get_entry(network.bridge) != bridge) {
     record_failure(network.bridge,
-                   [&] { tunnel_mtu = fix_bridge_mtu(netlink_, network, raised_from_mtu); });
+                   [&] { tunnel_mtu = fix_bridge_mtu(netlink_, network, device.original_mtu); });
   }
   attach_device(network.bridge, bridge);
   record_failure(tunnel, [&] {
     flood_multicast_to_tunnel(netlink_, network);
-    if (tunnel_mtu < max_mtu) {
-      netlink_.set_mtu(tunnel.ifindex, max_mtu);
+    if (!is_deferred && tunnel_mtu < max_mtu) {
+      record_mtu(netlink_.exchange_mtu(tunnel, max_mtu));
     }
   });
   if (!tunnel.is_up && std::ranges::any_of(network.guest_ports, &Link::has_carrier)) {

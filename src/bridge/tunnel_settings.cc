@@ -17,7 +17,7 @@ uint32_t get_max_tunnel_mtu(const Link& tunnel, std::span<const Link> links) {
 
 uint32_t fix_bridge_mtu(Netlink& netlink, const VxlanNetwork& network, uint32_t original_mtu) {
   uint32_t tunnel_mtu = network.vxlan_device.mtu;
-  uint32_t bridge_mtu = network.bridge.mtu;
+  uint32_t bridge_mtu = netlink.get_link(network.bridge.name).mtu;
   if (original_mtu != 0 && bridge_mtu > original_mtu && bridge_mtu == tunnel_mtu) {
     tunnel_mtu = original_mtu;
     netlink.set_mtu(network.vxlan_device.ifindex, tunnel_mtu);
@@ -27,6 +27,18 @@ uint32_t fix_bridge_mtu(Netlink& netlink, const VxlanNetwork& network, uint32_t 
                   bridge_mtu < network.bridge.max_mtu ? bridge_mtu + 1 : bridge_mtu - 1);
   netlink.set_mtu(network.bridge.ifindex, bridge_mtu);
   return tunnel_mtu;
+}
+
+void follow_tunnel_mtu(Netlink& netlink, const VxlanNetwork& network, uint32_t old_mtu,
+                       uint32_t new_mtu) {
+  if (old_mtu == 0 || old_mtu == new_mtu || netlink.get_link(network.bridge.name).mtu != old_mtu) {
+    return;
+  }
+  uint32_t bridge_mtu = new_mtu;
+  for (const Link& port : network.guest_ports) {
+    bridge_mtu = std::min(bridge_mtu, port.mtu);
+  }
+  netlink.set_mtu(network.bridge.ifindex, bridge_mtu);
 }
 
 void flood_multicast_to_port(Netlink& netlink, const Link& bridge, const Link& port) {

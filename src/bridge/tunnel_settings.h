@@ -14,6 +14,11 @@ uint32_t get_max_tunnel_mtu(const Link& tunnel, std::span<const Link> links);
 /// MTU has not been raised. Returns the VXLAN device's MTU afterwards.
 uint32_t fix_bridge_mtu(Netlink& netlink, const VxlanNetwork& network, uint32_t original_mtu);
 
+/// Gives the bridge the MTU that it would have without fix_bridge_mtu(), after the operator has
+/// changed that of its VXLAN device from `old_mtu` to `new_mtu`. `old_mtu` is 0 if it is unknown.
+void follow_tunnel_mtu(Netlink& netlink, const VxlanNetwork& network, uint32_t old_mtu,
+                       uint32_t new_mtu);
+
 /// Once it knows of a querier, a snooping bridge gives multicast only to the ports on which it has
 /// heard a report or a query. This makes `port` a router port, which gets all multicast.
 void flood_multicast_to_port(Netlink& netlink, const Link& bridge, const Link& port);
