@@ -6,6 +6,7 @@ Status: open. Severity 3. Found while fixing [saved-ruleset-reload-fails](saved-
 
 **Cause:** Linux lists every table, and `nft` prints an ifindex as the device's name, which it must resolve again when it loads the file.
 
-**Not tried:** Sets that declare the wrong byte order would print as numbers. A reload of `bridge overlayd` would then block every guest until overlayd repairs it, which is worse than the refusal.
+**Failed attempt:** The table's keys were the ifindexes with bit 30 set, which `nft` prints as numbers. The test passed. But a ruleset that was saved before a hand-back then loaded afterwards too,
+and its stale table cut off a restarted guest: 0 of 20 frames arrived from a local and from a remote guest, and nothing would repair it. The refusal is the milder fault.
 
 **Test:** `tests/regression/adoption/saved-ruleset-names-removed-port.py`, an expected failure.

@@ -8,6 +8,9 @@ or that was itself created while overlayd was down.
 **Cause:** Without `CONFIG_NFT_BRIDGE_META`, a rule sees only a frame and its two ports. A bridge floods to its newest port first, so that copy looks like a frame between two ports that have
 stayed on an unrelated bridge, which must pass. Dropping the first frame of a port that is no TAP device would cost a guest [behind a firewall bridge](firewall-bridge-cuts-off-guest.md) that frame.
 
-**Not tried:** `meta ibrname` would close it on the kernels that have that option. The test machines' kernel lacks it.
+**Failed attempt:** A rule, added with `nft`, dropped the frames between two TAP devices that were listed on different bridges. No denied frame then passed in the test's case. But 1 of 20 still
+passed between two ports from the same bridge, and a port that moved between two unrelated bridges got 0 of 20. Two ports from one bridge give a rule the same input before and after their move.
+
+**Not tried:** `meta ibrname` would close it, and so would `vlan_filtering` with no default VLAN. The test machines' kernel has neither.
 
 **Test:** `tests/regression/adoption/two-moved-ports-pass-flood.py`, an expected failure.
