@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -125,6 +127,10 @@ TEST_F(RecordFileTest, HandoverKeepsOnlyTheChangesMadeAfterTheFreeze) {
 
 TEST_F(RecordFileTest, CompactionKeepsTheChangesThatAWorkerMakesMeanwhile) {
   constexpr uint64_t kEntryCount = 2000;
+  // A compaction repairs a failed write and clears its error, but the warning remains.
+  const auto warning_sink = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1);
+  warning_sink->set_level(spdlog::level::warn);
+  spdlog::default_logger()->sinks().push_back(warning_sink);
   std::atomic<bool> is_finished = false;
   std::thread worker([&] {
     for (uint64_t index = 0; index < kEntryCount; ++index) {
@@ -134,11 +140,12 @@ TEST_F(RecordFileTest, CompactionKeepsTheChangesThatAWorkerMakesMeanwhile) {
     is_finished = true;
   });
   while (!is_finished) {
-    // A compaction would repair a failed write, and clear its error.
     EXPECT_EQ(record_.get_error(), "");
     record_.compact_log();
   }
   worker.join();
+  spdlog::default_logger()->sinks().pop_back();
+  EXPECT_THAT(warning_sink->last_formatted(), ::testing::IsEmpty());
   EXPECT_EQ(record_.get_error(), "");
   record_.compact_log();
   EXPECT_LT(std::filesystem::file_size(get_log_path()), kEntryCount * 2000 / 2);
