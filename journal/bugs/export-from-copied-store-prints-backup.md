@@ -9,7 +9,7 @@ Status: partly fixed. Severity 2. The rest of [this bug](export-before-rejoin-pr
 **Wrong guess:** that no fix is possible. An independent model reviewer pointed out that a controller can remember what it has read.
 
 **Fix:** a replica writes its log position, revision and epoch to its state directory, which the packaged service has. If the store lacks them at its next start, it
-treats the store like a restored snapshot: `export`, `sync` and steps up wait for every managed host. It begins no recovery, so a file from another fleet cannot stop this one.
+treats the store like a restored snapshot: `export`, `sync` and steps up wait for every managed host. A [later fix](replaced-replica-prints-backup.md) also begins a recovery, unless the file is from another fleet.
 
 **Cost:** one small write for each decision, on another thread and without `fsync`. After a power loss the file can be as old as the kernel's writeback delay.
 

@@ -16,6 +16,6 @@ the transaction of its join. A later host whose newer tables lack such a move en
 
 **Cost:** one field in the log.
 
-**Remaining gaps:** a host of 0.3.0 or with an empty disk can neither report a move nor contradict one. A network in which a VM is added or moved before any of its hosts has rejoined keeps the file's locations.
+**Remaining gap:** a host of 0.3.0 can neither report a move nor contradict one. [Two more](added-vm-cuts-off-unreported-move.md) were fixed later.
 
 **Tests:** `rebuild-cuts-off-unreported-move.py` and `rebuild-revives-finished-move.py` in `tests/regression/control`, and `tests/control/test_recovery.py`.

@@ -128,17 +128,15 @@ void FleetState::apply_change(const schema::StateChange& change, inventory::Dirt
   for (const auto& [address, process] : change.unlisted_processes()) {
     unlisted_processes[address] = process;
   }
-  for (const auto& [vni, revision] : change.unreported_networks()) {
-    if (revision != 0) {
-      unreported_networks[vni] = revision;
-    } else {
-      unreported_networks.erase(vni);
-    }
+  for (const auto& [vni, network] : change.unreported_networks()) {
+    unreported_networks[vni] = network;
   }
+  rejoined_addresses.insert(change.rejoined_addresses().begin(), change.rejoined_addresses().end());
   if (lost_revision == 0) {
     unlisted_processes.clear();
   } else {
     unreported_networks.clear();
+    rejoined_addresses.clear();
   }
   if (change.has_plan()) {
     plan = change.plan();
@@ -165,6 +163,7 @@ schema::StateChange FleetState::make_snapshot() const {
                                                 unlisted_processes.end());
   snapshot.mutable_unreported_networks()->insert(unreported_networks.begin(),
                                                  unreported_networks.end());
+  snapshot.mutable_rejoined_addresses()->Add(rejoined_addresses.begin(), rejoined_addresses.end());
   *snapshot.mutable_plan() = plan;
   snapshot.mutable_requests()->Add(requests.get_records().begin(), requests.get_records().end());
   snapshot.mutable_histories()->Add(histories.get_records().begin(), histories.get_records().end());

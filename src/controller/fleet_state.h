@@ -51,7 +51,9 @@ struct FleetState {
   /// See StateChange.unlisted_processes.
   std::map<uint32_t, schema::HostProcess> unlisted_processes;
   /// See StateChange.unreported_networks.
-  std::map<uint32_t, uint64_t> unreported_networks;
+  std::map<uint32_t, schema::UnreportedNetwork> unreported_networks;
+  /// See StateChange.rejoined_addresses.
+  std::set<uint32_t> rejoined_addresses;
   schema::WavePlan plan;
   /// See FleetRecord.lost_revision. While it is set, no tables are sent.
   uint64_t lost_revision = 0;

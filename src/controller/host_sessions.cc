@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/host_admission.h"
-#include "controller/host_directory.h"
 #include "inventory/validation.h"
 #include "protocol/generation.h"
 #include "protocol/move_steps.h"
@@ -27,7 +26,7 @@ constexpr Clock::duration kMaxWitnessPause = std::chrono::milliseconds(500);
 constexpr int kMaxFailedVmCount = 64;
 constexpr size_t kMaxFurtherFailedVmCount = 2048;
 constexpr size_t kMaxUrgentTelemetryKeyCount = 16;
-/// This many hosts of each replica receive a revision that changes no managed host's tables.
+/// This many hosts of each replica receive a revision that changes no connected host's tables.
 constexpr size_t kRevisionHolderCount = 4;
 
 size_t select_shard(const std::string& host_name) {
@@ -61,14 +60,6 @@ inventory::AddressSet find_witnesses(const inventory::Inventory& inventory,
     }
   }
   return witnesses;
-}
-
-bool has_managed_host(const inventory::Inventory& inventory,
-                      const inventory::AddressSet& addresses) {
-  return std::ranges::any_of(addresses, [&](uint32_t address) {
-    const inventory::HostEntry* entry = inventory.find_host(address);
-    return entry != nullptr && !entry->host.unmanaged();
-  });
 }
 
 /// For a host that joined before the recovery began. This store has replaced its tables since its
@@ -131,6 +122,7 @@ void HostSessions::erase_session(Sessions::iterator entry) {
   spdlog::debug("host '{}' disconnected", entry->first);
   mark_presence_dirty(entry->first);
   departed_hosts_.push_back(entry->first);
+  needs_revision_holders_ |= entry->second.status.saved_revision() < entry->second.sent_revision;
   lagging_hosts_.erase(entry->second.number);
   const std::scoped_lock lock(mutex_);
   sessions_.erase(entry);
@@ -239,11 +231,12 @@ void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& d
   if (can_send_tables && !dirty_keys.is_empty()) {
     // The affected hosts of a host's own change are not listed.
     needs_full_update_ |= !dirty_keys.hosts.empty();
-    if (!has_managed_host(state.inventory, dirty_keys.affected_hosts)) {
-      select_revision_holders();
-    }
+    needs_revision_holders_ |= !has_connected_host(state, dirty_keys.affected_hosts);
     unwitnessed_hosts_.insert(dirty_keys.affected_hosts.begin(), dirty_keys.affected_hosts.end());
     queue_.push_changes(std::exchange(dirty_keys, {}), queued_revision_);
+  }
+  if (can_send_tables && std::exchange(needs_revision_holders_, false)) {
+    select_revision_holders();
   }
   if (encoder_revision_ != revision) {
     encoder_.reset();
@@ -271,6 +264,15 @@ void HostSessions::select_revision_holders() {
     (entry++)->second.needs_revision = true;
   }
   needs_full_update_ = true;
+}
+
+bool HostSessions::has_connected_host(const FleetState& state,
+                                      const inventory::AddressSet& addresses) const {
+  const std::shared_ptr<const Presence> presence = directory_.get_presence();
+  return std::ranges::any_of(addresses, [&](uint32_t address) {
+    const inventory::HostEntry* entry = state.inventory.find_host(address);
+    return entry != nullptr && presence->contains(entry->host.name());
+  });
 }
 
 void HostSessions::send_queued_updates(const FleetState& state) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "controller/fleet_state.h"
+#include "controller/host_directory.h"
 #include "controller/update_queue.h"
 #include "controller/update_sender.h"
 #include "inventory/table_encoder.h"
@@ -13,6 +14,8 @@ namespace overlay::controller {
 class HostSessions {
  public:
   using Streams = std::vector<std::shared_ptr<HostStream>>;
+
+  explicit HostSessions(const HostDirectory& directory) : directory_(directory) {}
 
   /// Takes the latest status of these hosts, or drops their closed sessions. Returns whether one
   /// has confirmed its assignment.
@@ -72,6 +75,8 @@ class HostSessions {
   Sessions::iterator find_session(const FleetState& state, uint32_t address);
   /// Only a host that holds a revision can reveal that a restore has lost it.
   void select_revision_holders();
+  /// Whether any of `addresses` is connected to any replica.
+  bool has_connected_host(const FleetState& state, const inventory::AddressSet& addresses) const;
   /// Encodes as many updates as `sender_` takes.
   void send_queued_updates(const FleetState& state);
   bool is_queued(uint32_t address) const {
@@ -85,6 +90,7 @@ class HostSessions {
   void update_lag(const Session& session);
   void mark_presence_dirty(const std::string& host_name);
 
+  const HostDirectory& directory_;
   /// Held to change the set of sessions, and by find_stream().
   mutable std::mutex mutex_;
   Sessions sessions_;
@@ -93,6 +99,8 @@ class HostSessions {
   std::map<uint64_t, schema::LaggingHost> lagging_hosts_;
   /// Hosts other than those of the dirty keys may need an update.
   bool needs_full_update_ = true;
+  /// The hosts that a revision affects are absent, or one has disconnected before saving it.
+  bool needs_revision_holders_ = false;
   uint64_t published_revision_ = 0;
   /// The changes up to this revision have been passed to `queue_`.
   uint64_t queued_revision_ = 0;

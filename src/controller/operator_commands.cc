@@ -126,7 +126,9 @@ class CommandHandler {
             "finalize", fmt::format("{} is retired; no rollback is possible", kOldFormatTitle));
       case api::ChangeRequest::kStartRollout:
         require_readback();
+        require_no_held_steps();
         start_waves(decision_, request_.start_rollout(), health.get_baseline_too_big_rate());
+        end_withdrawn_force(request_.start_rollout().target());
         return check_switch(get_all_hosts(), request_.start_rollout().target());
       case api::ChangeRequest::kPauseRollout:
         return pause_waves(decision_, "paused by " + decision_.actor);
@@ -194,6 +196,25 @@ class CommandHandler {
     }
   }
 
+  /// No wave lists a host that already has the target, so it would step up with the canary.
+  void require_no_held_steps() const {
+    std::vector<std::string> names;
+    for (const auto& [name, host] : state_.rollout.hosts) {
+      if (decision_.stage_limits != nullptr && host.is_managed &&
+          host.target > std::max(host.lowest, decision_.stage_limits->get_stage(name))) {
+        names.push_back(name);
+      }
+    }
+    if (!names.empty()) {
+      throw RequestError(
+          RequestError::kRetryLater,
+          fmt::format("the store was restored, and the target of {} may have been withdrawn; set "
+                      "it with overlayctl stage, or the hosts that overlayctl export names must "
+                      "first rejoin or be evicted",
+                      inventory::describe_names("host", names)));
+    }
+  }
+
   void require_no_waves() const {
     if (is_active(state_.plan)) {
       throw RequestError(RequestError::kRefused,
@@ -206,6 +227,13 @@ class CommandHandler {
   void forget_ended_waves() {
     if (is_rollout_changed() && !is_active(state_.plan)) {
       stop_waves(decision_, {});
+    }
+  }
+
+  /// A `target` above that of a forced rollback withdraws it, so later steps down are gated again.
+  void end_withdrawn_force(schema::Stage target) {
+    if (state_.rollout.is_rollback_forced && target > state_.rollout.forced_stage) {
+      decision_.rollout.edit().is_rollback_forced = false;
     }
   }
 
@@ -317,7 +345,8 @@ class CommandHandler {
     if (is_recovery) {
       recover_rollout_hosts(change);
       for (const uint32_t vni : find_unreported_vnis(state_, presence_, change)) {
-        (*decision_.change.mutable_unreported_networks())[vni] = change.revision();
+        (*decision_.change.mutable_unreported_networks())[vni].set_recovery_revision(
+            change.revision());
       }
       // Every host's tables were withheld.
       for (const auto& [name, host] : decision_.rollout->hosts) {
@@ -429,6 +458,7 @@ class CommandHandler {
     } else {
       decision_.rollout.edit().set_target(names, target);
     }
+    end_withdrawn_force(target);
     forget_ended_waves();
     check_switch(names, target);
     set_affected_hosts(names);

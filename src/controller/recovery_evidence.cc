@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "inventory/edit.h"
 #include "inventory/request_error.h"
 #include "inventory/validation.h"
@@ -102,14 +104,58 @@ std::vector<schema::Vm> select_armed_vms(const ReportsByAddress& reports) {
   return vms;
 }
 
-/// True if no VM of the network has been added or moved since `revision`. That would have given
-/// its tables to a connected host, which then holds later epochs than those of an armed move.
-bool are_locations_unchanged(const inventory::Inventory& inventory, uint32_t vni,
-                             uint64_t revision) {
-  const inventory::NetworkEntry* network = inventory.find_network(vni);
-  return network != nullptr && std::ranges::all_of(network->vms_by_mac, [&](const auto& entry) {
-           return entry.second->epoch() == revision && entry.second->next_host_address() == 0;
-         });
+bool is_move_recoverable(const FleetState& state, const schema::Vm& armed) {
+  const auto entry = state.unreported_networks.find(armed.vni());
+  const schema::Vm* listed = state.inventory.find_vm(armed.vni(), armed.mac());
+  if (entry == state.unreported_networks.end() || listed == nullptr) {
+    return false;
+  }
+  const schema::UnreportedNetwork& network = entry->second;
+  return listed->epoch() == network.recovery_revision() && listed->next_host_address() == 0 &&
+         !state.rejoined_addresses.contains(listed->host_address()) &&
+         (network.reported_revision() == 0 || network.reported_revision() < armed.next_epoch());
+}
+
+void record_rejoin(const schema::Hello& hello, Decision& decision) {
+  const FleetState& state = decision.state;
+  if (!state.rejoined_addresses.contains(hello.address())) {
+    decision.change.add_rejoined_addresses(hello.address());
+  }
+  // The Hello of release 0.3.0 lists no networks.
+  const auto& listed_vnis = state.inventory.find_host(hello.host_name())->vnis;
+  std::set<uint32_t> vnis;
+  if (!hello.has_armed_moves()) {
+    vnis.insert(listed_vnis.begin(), listed_vnis.end());
+  }
+  for (const schema::Network& network : hello.networks()) {
+    vnis.insert(network.vni());
+  }
+  for (const uint32_t vni : vnis) {
+    const auto entry = state.unreported_networks.find(vni);
+    if (entry != state.unreported_networks.end() &&
+        hello.table_revision() > entry->second.reported_revision() &&
+        hello.table_revision() < entry->second.recovery_revision()) {
+      schema::UnreportedNetwork& network = (*decision.change.mutable_unreported_networks())[vni];
+      network.set_recovery_revision(entry->second.recovery_revision());
+      network.set_reported_revision(std::max(network.reported_revision(), hello.table_revision()));
+    }
+  }
+}
+
+/// Empty unless `hello` has a move of the VM of `armed` to the same new host.
+schema::InventoryChange plan_later_move(const schema::Hello& hello, const schema::Vm& armed,
+                                        const Decision& decision) {
+  for (const schema::Vm& vm : hello.armed_moves().vms()) {
+    if (vm.vni() == armed.vni() && vm.mac() == armed.mac()) {
+      try {
+        return inventory::plan_armed_moves(decision.state.inventory, decision.get_next_revision(),
+                                           std::span(&vm, 1));
+      } catch (const RequestError& error) {
+        spdlog::warn("cannot recover a move that a host reports: {}", error.what());
+      }
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -148,15 +194,10 @@ void recover_unreported_moves(const std::vector<const schema::Hello*>& hellos, D
   if (state.unreported_networks.empty() || decision.lost_revision != 0) {
     return;
   }
-  auto& removals = *decision.change.mutable_unreported_networks();
   std::map<uint32_t, schema::HostProcess> processes;
   ReportsByAddress reports;
   for (const schema::Hello* hello : hellos) {
-    for (const uint32_t vni : state.inventory.find_host(hello->host_name())->vnis) {
-      if (state.unreported_networks.contains(vni)) {
-        removals[vni] = 0;
-      }
-    }
+    record_rejoin(*hello, decision);
     if (hello->has_armed_moves() && hello->table_revision() != 0) {
       schema::HostProcess& process = processes[hello->address()];
       *process.mutable_armed_moves() = hello->armed_moves();
@@ -165,11 +206,10 @@ void recover_unreported_moves(const std::vector<const schema::Hello*>& hellos, D
     }
   }
   std::vector<schema::Vm> vms = select_armed_vms(reports);
-  std::erase_if(vms, [&](const schema::Vm& vm) {
-    const auto entry = state.unreported_networks.find(vm.vni());
-    return entry == state.unreported_networks.end() ||
-           !are_locations_unchanged(state.inventory, vm.vni(), entry->second);
-  });
+  std::erase_if(vms, [&](const schema::Vm& vm) { return !is_move_recoverable(state, vm); });
+  if (vms.empty()) {
+    return;
+  }
   try {
     schema::InventoryChange change =
         inventory::plan_armed_moves(state.inventory, decision.get_next_revision(), vms);
@@ -178,7 +218,6 @@ void recover_unreported_moves(const std::vector<const schema::Hello*>& hellos, D
     }
     std::vector<std::string> names;
     for (const schema::Vm& vm : change.vms()) {
-      removals[vm.vni()] = 0;
       names.push_back(vm.name());
     }
     decision.record_event("move-vm",
@@ -208,7 +247,15 @@ void end_contradicted_moves(const std::vector<const schema::Hello*>& hellos, Dec
         std::ranges::none_of(hellos, has_later_tables)) {
       continue;
     }
+    const schema::Hello* latest = std::ranges::max(hellos | std::views::filter(has_later_tables),
+                                                   {}, &schema::Hello::table_revision);
     schema::InventoryChange& change = *decision.change.mutable_inventory();
+    if (const schema::InventoryChange later = plan_later_move(*latest, armed, decision);
+        later.revision() != 0) {
+      change.MergeFrom(later);
+      decision.record_event("move-vm", fmt::format("recovered a later move of VM {}", name));
+      continue;
+    }
     change.set_revision(decision.get_next_revision());
     schema::Vm& vm = *change.add_vms() = armed;
     protocol::relocate_vm(vm, armed.next_host_address(), change.revision());

@@ -13,10 +13,11 @@ std::vector<schema::Vm> find_armed_vms(const FleetState& state, const Presence& 
 /// The networks of `change`, which ends a recovery, that no connected host has or will get.
 std::set<uint32_t> find_unreported_vnis(const FleetState& state, const Presence& presence,
                                         const schema::InventoryChange& change);
-/// Arms the moves that `hellos` report for those networks, before any host gets tables without
-/// them.
+/// Arms the moves that `hellos` report for those networks, unless the new host has already got
+/// tables without the move, or a host that joined earlier knew it to be over.
 void recover_unreported_moves(const std::vector<const schema::Hello*>& hellos, Decision& decision);
-/// Ends each recovered move that one of `hellos` knows to be over. Its reporter was outdated.
+/// Ends each recovered move that one of `hellos` knows to be over, or replaces it with the VM's
+/// later move. Its reporter was outdated.
 void end_contradicted_moves(const std::vector<const schema::Hello*>& hellos, Decision& decision);
 
 /// Throws RequestError if `change` gives a VNI to another network while a host may have the old

@@ -307,7 +307,14 @@ bool Replica::read_log() {
       dirty_keys_ = {};
     }
   }
-  is_snapshot_restored |= is_first_load && restore_detector_.is_saved_position_lost(state_);
+  if (const auto saved =
+          is_first_load ? restore_detector_.find_lost_position(state_) : std::nullopt) {
+    is_snapshot_restored = true;
+    // The recovery reaches every replica. Another fleet's position must not begin one.
+    if (saved->has_common_history(state_)) {
+      lost_state_ = saved;
+    }
+  }
   if (is_snapshot_restored) {
     restore_detector_.start_wait(state_, is_first_load);
   }

@@ -154,8 +154,8 @@ class Replica : public HostStreamListener {
   WaveDriver wave_driver_;
   std::future<void> maintenance_;
 
-  HostSessions sessions_;
   HostDirectory directory_;
+  HostSessions sessions_{directory_};
   CommandBroker broker_;
   // Last, because their threads use the other members.
   store::EphemeralStore ephemeral_store_;

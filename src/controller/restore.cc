@@ -40,18 +40,20 @@ ReplacedState::ReplacedState(const FleetState& state)
       revision_(std::max(state.inventory.get_revision(), state.lost_revision)),
       revision_history_id_(state.histories.find_revision_id(revision_)),
       epoch_(state.rollout.epoch),
-      epoch_history_id_(state.histories.find_epoch_id(epoch_)) {}
+      epoch_history_id_(state.histories.find_epoch_id(epoch_)),
+      oldest_history_id_(
+          state.histories.get_records().empty() ? 0 : state.histories.get_records().front().id()) {}
 
 std::string ReplacedState::encode_text() const {
-  return fmt::format("{:20} {:20} {:20} {:20} {:20}\n", sequence_, revision_, revision_history_id_,
-                     epoch_, epoch_history_id_);
+  return fmt::format("{:20} {:20} {:20} {:20} {:20} {:20}\n", sequence_, revision_,
+                     revision_history_id_, epoch_, epoch_history_id_, oldest_history_id_);
 }
 
 std::optional<ReplacedState> ReplacedState::decode_text(const std::string& text) {
   ReplacedState state;
   std::istringstream stream(text);
   stream >> state.sequence_ >> state.revision_ >> state.revision_history_id_ >> state.epoch_ >>
-      state.epoch_history_id_;
+      state.epoch_history_id_ >> state.oldest_history_id_;
   return stream ? std::optional(state) : std::nullopt;
 }
 
@@ -73,6 +75,11 @@ bool ReplacedState::is_rollout_lost(const FleetState& state) const {
 
 bool ReplacedState::is_lost(const FleetState& state) const {
   return is_inventory_lost(state) || is_rollout_lost(state);
+}
+
+bool ReplacedState::has_common_history(const FleetState& state) const {
+  return std::ranges::count(state.histories.get_records(), oldest_history_id_,
+                            &schema::HistoryRecord::id) != 0;
 }
 
 void ReplacedState::decide_restore(Decision& decision) const {

@@ -26,6 +26,8 @@ class ReplacedState {
 
   /// Whether `state` lacks some of it, and no recovery has begun since.
   bool is_lost(const FleetState& state) const;
+  /// False if `state` is empty, or belongs to another fleet.
+  bool has_common_history(const FleetState& state) const;
   void decide_restore(Decision& decision) const;
 
  private:
@@ -39,6 +41,7 @@ class ReplacedState {
   uint64_t revision_history_id_ = 0;
   uint64_t epoch_ = 0;
   uint64_t epoch_history_id_ = 0;
+  uint64_t oldest_history_id_ = 0;
 };
 
 }  // namespace overlay::controller

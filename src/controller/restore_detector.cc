@@ -6,7 +6,6 @@
 
 #include "common/file.h"
 #include "common/system_error.h"
-#include "controller/restore.h"
 
 namespace overlay::controller {
 
@@ -16,18 +15,18 @@ RestoreDetector::RestoreDetector(store::EtcdClient& client, const std::string& k
       offset_key_(key_prefix + "index-offset"),
       position_path_(state_directory.empty() ? "" : state_directory / "position") {}
 
-bool RestoreDetector::is_saved_position_lost(const FleetState& state) const {
+std::optional<ReplacedState> RestoreDetector::find_lost_position(const FleetState& state) const {
   try {
     if (std::filesystem::exists(position_path_)) {
       if (const auto saved = ReplacedState::decode_text(common::read_file(position_path_))) {
-        return saved->is_lost(state);
+        return saved->is_lost(state) ? saved : std::nullopt;
       }
-      spdlog::warn("ignoring {}: it does not hold five numbers", position_path_.string());
+      spdlog::warn("ignoring {}: it does not hold six numbers", position_path_.string());
     }
   } catch (const std::system_error& error) {
     spdlog::warn("ignoring the saved position: {}", error.what());
   }
-  return false;
+  return std::nullopt;
 }
 
 // One write in place, so that a power loss leaves an earlier position and not an empty file.

@@ -9,6 +9,7 @@
 
 #include "controller/fleet_state.h"
 #include "controller/host_directory.h"
+#include "controller/restore.h"
 #include "store/etcd_client.h"
 
 namespace overlay::controller {
@@ -21,9 +22,9 @@ class RestoreDetector {
 
   /// Whether etcd's store::IndexOffset is below the saved one. Throws StoreUnavailable.
   bool is_snapshot_restored() const;
-  /// Whether `state` lacks something that an earlier process of this replica had read. This also
-  /// finds a copy of etcd's data directory, which keeps the offset.
-  bool is_saved_position_lost(const FleetState& state) const;
+  /// What an earlier process of this replica had read, if `state` lacks some of it. This also finds
+  /// a copy of etcd's data directory, which keeps the offset.
+  std::optional<ReplacedState> find_lost_position(const FleetState& state) const;
   /// Does not wait for the disk. Keeps the earlier position while a host is pending.
   void save_position(const FleetState& state);
   /// Makes the managed hosts of `state` pending.

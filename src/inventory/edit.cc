@@ -119,7 +119,7 @@ class ChangePlanner {
     for (const auto& [key, armed] : armed_vms_) {
       if (const schema::Vm* current = inventory_.find_vm(key.first, key.second)) {
         schema::Vm vm = *current;
-        if (recover_move(vm, inventory_.find_host(vm.host_address())->host)) {
+        if (recover_move(vm, inventory_.find_host(get_final_location(vm))->host)) {
           *change_.add_vms() = std::move(vm);
           change_.set_revision(revision_);
         }

@@ -19,8 +19,8 @@ enum class ReplaceMode : bool {
 schema::InventoryChange plan_change(const Inventory& inventory, const schema::InventoryEdit& edit,
                                     uint64_t revision, ReplaceMode mode = ReplaceMode::kNormal,
                                     std::span<const schema::Vm> armed_vms = {});
-/// Arms those of `armed_vms` that `inventory` lists on their new host. The revision is 0 if there
-/// is none. Throws RequestError.
+/// Arms those of `armed_vms` that `inventory` lists on, or moving to, their new host. The revision
+/// is 0 if there is none. Throws RequestError.
 schema::InventoryChange plan_armed_moves(const Inventory& inventory, uint64_t revision,
                                          std::span<const schema::Vm> armed_vms);
 

@@ -108,7 +108,7 @@ struct Rollout {
   schema::Stage fleet_target = schema::STAGE_LEGACY;
   bool is_finalized = false;
   /// No step down to `forced_stage` or a higher one is gated. Ends once no host is above its
-  /// target.
+  /// target, or a command sets a target above `forced_stage`.
   bool is_rollback_forced = false;
   schema::Stage forced_stage = schema::STAGE_LEGACY;
   /// The store was restored, and `hosts` may lack some or misstate whether they are managed.

@@ -165,3 +165,54 @@ def test_hosts_that_rejoin_after_the_recovery_decide_on_a_move(cluster, is_move_
     vm = hosts["h2"].find_vm("p1")
     assert (vm.host_address, vm.next_host_address) == (
         (hosts["h3"].address, 0) if is_move_over else (hosts["h1"].address, hosts["h3"].address))
+
+
+def recover_without_hosts(cluster):
+    """Restores the backup and applies the current export, while h1 to h3 are stopped."""
+    for name in ("h1", "h2", "h3"):
+        report_moves_in_hello(cluster.hosts[name])
+    export_path = save_export(cluster)
+    cluster.restore_backup()
+    wait_until(lambda: (status := cluster.get_status())["is_inventory_stale"]
+               and status["absent_hosts"] == ["h1", "h2", "h3"])
+    cluster.run_ctl("apply", export_path)
+
+
+def test_move_survives_an_added_vm_and_a_host_that_missed_it(cluster):
+    hosts = cluster.hosts
+    cluster.save_backup()
+    hosts["h2"].stop()
+    cluster.run_ctl("vm", "move", "p1", "h3", "--wait", "--skip-absent")
+    for name in ("h1", "h3"):
+        wait_until(lambda: hosts[name].find_vm("p1").next_host_address)
+        hosts[name].stop()
+    recover_without_hosts(cluster)
+    network_name = hosts["h1"].networks[hosts["h1"].find_vm("p1").vni].name
+    cluster.run_ctl("vm", "add", "added", "--network", network_name, "--host", "h2",
+                    "--mac", "02:00:00:00:77:01")
+    start_hosts(cluster, "h2", "h1")
+    vm = hosts["h1"].find_vm("p1")
+    assert (vm.host_address, vm.next_host_address) == (hosts["h1"].address, hosts["h3"].address)
+
+
+@pytest.mark.parametrize("is_armed_again, join_order",
+                         [(True, ["h1", "h2"]), (False, ["h2", "h1"])])
+def test_later_tables_decide_on_a_move_of_an_outdated_host(cluster, is_armed_again, join_order):
+    hosts = cluster.hosts
+    cluster.save_backup()
+    cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
+    hosts["h1"].stop()
+    wait_until(lambda: "h1" in cluster.get_status()["absent_hosts"])
+    cluster.run_ctl("vm", "move", "p1", "h1" if is_armed_again else "h3", "--cold")
+    wait_until(lambda: not hosts["h2"].find_vm("p1").next_host_address)
+    if is_armed_again:
+        cluster.run_ctl("vm", "move", "p1", "h3", "--force")
+        wait_until(lambda: hosts["h2"].find_vm("p1").next_host_address)
+    expected = hosts["h2"].find_vm("p1")
+    for name in ("h2", "h3"):
+        hosts[name].stop()
+    recover_without_hosts(cluster)
+    start_hosts(cluster, *join_order)
+    cluster.run_ctl("vm", "set-tags", "p1", 66, "--wait", "--skip-absent")
+    vm = hosts["h2"].find_vm("p1")
+    assert (vm.host_address, vm.next_epoch) == (expected.host_address, expected.next_epoch)

@@ -172,3 +172,18 @@ def test_status_watch_follows_the_blockers(cluster):
             assert any(status["stage"] == "committed" for status in statuses)
         finally:
             watcher.kill()
+
+
+def test_withdrawn_forced_rollback_waives_no_later_check(cluster):
+    hosts = cluster.hosts
+    cluster.run_ctl("stage", "contracted", "--all", "--wait")
+    hosts["h4"].stop()
+    cluster.run_ctl("rollback", "legacy", "--force")
+    cluster.run_ctl("stage", "switched", "--all")
+    hosts["h1"].update(blocked_formats={hosts["h2"].address: VXLAN})
+    cluster.run_ctl("stage", "expanded", "--all")
+    # The mock would otherwise count as still in its stage.
+    hosts["h4"].status.ClearField("confirmed_assignment")
+    cluster.run_ctl("evict", "h4")
+    wait_until(lambda: hosts["h3"].stage == "expanded")
+    assert (hosts["h1"].stage, hosts["h2"].stage) == ("switched", "switched")
