@@ -196,15 +196,46 @@ class CommandHandler {
     }
   }
 
-  /// No wave lists a host that already has the target, so it would step up with the canary.
-  void require_no_held_steps() const {
+  /// The hosts whose step up only a restored snapshot requests.
+  std::vector<std::string> find_held_hosts() const {
     std::vector<std::string> names;
-    for (const auto& [name, host] : state_.rollout.hosts) {
+    for (const auto& [name, host] : decision_.rollout->hosts) {
       if (decision_.stage_limits != nullptr && host.is_managed &&
           host.target > std::max(host.lowest, decision_.stage_limits->get_stage(name))) {
         names.push_back(name);
       }
     }
+    return names;
+  }
+
+  /// An absent host that `change` removes may be the only one to know of a lost rollback or pause.
+  void discard_snapshot_targets(const schema::InventoryChange& change) {
+    if (decision_.stage_limits == nullptr || decision_.rollout->is_frozen()) {
+      return;
+    }
+    const bool removes_absent_host =
+        std::ranges::any_of(change.removed_hosts(), [&](const std::string& name) {
+          return state_.rollout.hosts.at(name).is_managed && !presence_.contains(name);
+        });
+    const bool has_held_waves =
+        state_.plan.state() == schema::WavePlan::STATE_RUNNING &&
+        decision_.stage_limits->get_fleet_stage() < state_.plan.options().target();
+    // The readback would also end a rollback, which may be waiting for this very eviction.
+    const bool is_rolling_back =
+        std::ranges::any_of(decision_.rollout->hosts, [](const auto& entry) {
+          return entry.second.is_managed && entry.second.stage > entry.second.target;
+        });
+    if (removes_absent_host && !is_rolling_back && (has_held_waves || !find_held_hosts().empty())) {
+      decision_.rollout.edit().start_recovery();
+      record_restore(decision_,
+                     "a removed host may have held a command that the restored store "
+                     "lacks; reading back every host's stage");
+    }
+  }
+
+  /// No wave lists a host that already has the target, so it would step up with the canary.
+  void require_no_held_steps() const {
+    const std::vector<std::string> names = find_held_hosts();
     if (!names.empty()) {
       throw RequestError(
           RequestError::kRetryLater,
@@ -356,6 +387,7 @@ class CommandHandler {
       for (const schema::Host& host : change.hosts()) {
         update_rollout_host(host);
       }
+      discard_snapshot_targets(change);
       pause_emptied_wave(decision_);
       set_affected_addresses(state_.inventory.find_affected_hosts(change), change);
       set_required_hosts(edit, change);

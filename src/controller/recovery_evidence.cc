@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "inventory/edit.h"
 #include "inventory/request_error.h"
 #include "inventory/validation.h"
@@ -247,8 +245,9 @@ void end_contradicted_moves(const std::vector<const schema::Hello*>& hellos, Dec
         std::ranges::none_of(hellos, has_later_tables)) {
       continue;
     }
-    const schema::Hello* latest = std::ranges::max(hellos | std::views::filter(has_later_tables),
-                                                   {}, &schema::Hello::table_revision);
+    const schema::Hello* latest = std::ranges::max(hellos, {}, [&](const schema::Hello* hello) {
+      return has_later_tables(hello) ? hello->table_revision() : 0;
+    });
     schema::InventoryChange& change = *decision.change.mutable_inventory();
     if (const schema::InventoryChange later = plan_later_move(*latest, armed, decision);
         later.revision() != 0) {

@@ -159,6 +159,17 @@ def test_position_from_another_fleet_begins_no_recovery(cluster):
     assert "detect-restore" not in cluster.get_audit_actions()
 
 
+def test_eviction_of_the_absent_hosts_releases_no_step_of_a_snapshot(cluster):
+    restart_on_snapshot_with_assigned_step(cluster, "stage", "switched", "--all")
+    for name in ("h1", "h2"):
+        cluster.run_ctl("evict", name)
+    for controller in cluster.controllers:
+        wait_until(lambda: "has rejoined or left" in controller.log_path.read_text())
+    time.sleep(REJOIN_TIMEOUT_S + 1)
+    assert "switched" not in cluster.hosts["h4"].assignments
+    cluster.run_ctl("stage", "switched", "--all", "--wait")
+
+
 def test_rollout_does_not_start_on_the_targets_of_a_snapshot(cluster):
     restart_on_snapshot_with_assigned_step(cluster, "stage", "switched", "--hosts", "h1,h4")
     command = ["rollout", "start", "--canary", 1, "--bake", "1h", "--skip-preflight"]

@@ -1,0 +1,15 @@
+# Evicting the absent hosts of a restored snapshot releases its targets
+
+Status: fixed. Severity 2. Predicted by an independent model tester of the controller.
+
+**Observed:** on mock hosts, the remaining hosts took the snapshot's step to `switched` once the absent ones were evicted.
+
+**Cause:** an eviction ended the wait as a rejoin does, although the host may have held a rollback or a pause that the snapshot lacks.
+
+**Fix:** if the snapshot still holds back a step or a rollout, the removal of an absent host begins a readback. Each host's target becomes its stage, and the rollout is aborted.
+
+**Cost:** the operator repeats the command, as the runbook already says.
+
+**Remaining gap:** while some host is above its target, the targets are kept, so that the eviction does not cancel a rollback.
+
+**Test:** `tests/control/test_snapshot.py`.
