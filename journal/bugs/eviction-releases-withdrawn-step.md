@@ -6,10 +6,12 @@ Status: fixed. Severity 2. Predicted by an independent model tester of the contr
 
 **Cause:** an eviction ended the wait as a rejoin does, although the host may have held a rollback or a pause that the snapshot lacks.
 
-**Fix:** if the snapshot still holds back a step or a rollout, the removal of an absent host begins a readback. Each host's target becomes its stage, and the rollout is aborted.
+**Fix:** if the snapshot still holds back a step or a rollout, the removal of a managed host begins a readback. Each host's target becomes its stage, and the rollout is aborted.
+
+**Failed attempt:** doing so only for an absent host. For 5 s the snapshot's presence keys list its hosts as connected.
 
 **Cost:** the operator repeats the command, as the runbook already says.
 
 **Remaining gap:** while some host is above its target, the targets are kept, so that the eviction does not cancel a rollback.
 
-**Test:** `tests/control/test_snapshot.py`.
+**Test:** `tests/control/test_lost_changes.py`.

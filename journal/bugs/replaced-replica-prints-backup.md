@@ -13,4 +13,4 @@ If the store lacks that ID, the file may be from another fleet, and only that re
 
 **Remaining gap:** the time until a replica with a later position starts, and a backup that has no history ID.
 
-**Tests:** `tests/regression/control/replaced-replica-prints-backup.py`, and `tests/control/test_snapshot.py`.
+**Tests:** `tests/regression/control/replaced-replica-prints-backup.py`, and `tests/control/test_lost_changes.py`.

@@ -13,4 +13,4 @@ A [lost position begins a recovery](replaced-replica-prints-backup.md).
 
 **Remaining gap:** the hosts of a dead replica count as connected for 5 s. A revision for them alone is then only in the saved positions until one rejoins.
 
-**Tests:** `tests/regression/control/restore-drops-rule-of-absent-hosts.py`, and `tests/control/test_snapshot.py`.
+**Tests:** `tests/regression/control/restore-drops-rule-of-absent-hosts.py`, and `tests/control/test_lost_changes.py`.

@@ -8,4 +8,4 @@ Status: fixed. Severity 2. Predicted by an independent model tester of restores.
 
 **Fix:** the command is refused while the snapshot holds back such a step. `stage` sets the targets, and the return or eviction of the absent hosts ends the wait.
 
-**Test:** `tests/control/test_snapshot.py`.
+**Test:** `tests/control/test_lost_changes.py`.

@@ -208,15 +208,15 @@ class CommandHandler {
     return names;
   }
 
-  /// An absent host that `change` removes may be the only one to know of a lost rollback or pause.
+  /// A host that `change` removes may be the only one to know of a lost rollback or pause.
   void discard_snapshot_targets(const schema::InventoryChange& change) {
     if (decision_.stage_limits == nullptr || decision_.rollout->is_frozen()) {
       return;
     }
-    const bool removes_absent_host =
-        std::ranges::any_of(change.removed_hosts(), [&](const std::string& name) {
-          return state_.rollout.hosts.at(name).is_managed && !presence_.contains(name);
-        });
+    // The snapshot's presence keys can still list an absent host.
+    const bool removes_managed_host = std::ranges::any_of(
+        change.removed_hosts(),
+        [&](const std::string& name) { return state_.rollout.hosts.at(name).is_managed; });
     const bool has_held_waves =
         state_.plan.state() == schema::WavePlan::STATE_RUNNING &&
         decision_.stage_limits->get_fleet_stage() < state_.plan.options().target();
@@ -225,7 +225,8 @@ class CommandHandler {
         std::ranges::any_of(decision_.rollout->hosts, [](const auto& entry) {
           return entry.second.is_managed && entry.second.stage > entry.second.target;
         });
-    if (removes_absent_host && !is_rolling_back && (has_held_waves || !find_held_hosts().empty())) {
+    if (removes_managed_host && !is_rolling_back &&
+        (has_held_waves || !find_held_hosts().empty())) {
       decision_.rollout.edit().start_recovery();
       record_restore(decision_,
                      "a removed host may have held a command that the restored store "
