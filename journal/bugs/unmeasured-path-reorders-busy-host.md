@@ -1,15 +1,14 @@
 # A busy host's owner change reorders frames on a much slower path that drops TCP
 
-Status: fixed while the hold stays under 16,383 packets, which is 8,000 packets/s for 2 s. Severity 2. Found by a developer, as the limit of [unmeasured-path-reorders-frames](unmeasured-path-reorders-frames.md).
+Status: open. Severity 2. Found by a developer, as the limit of [unmeasured-path-reorders-frames](unmeasured-path-reorders-frames.md).
 
-**How it showed:** at about 2,100 frames/s and a path of 900 ms, 77 of 6,969 frames were reordered.
+**How it shows:** at about 2,100 frames/s and a path of 900 ms, 77 of 6,969 frames were reordered.
 
-**Cause:** the hold ended at 1,000 packets, the default queue of a guest on an unmanaged peer, because a larger burst could overflow that queue.
+**Cause:** the hold ends at 1,000 packets, the default queue of a guest on an unmanaged peer. A larger burst could lose frames on every host behind a firewall, whether or not a path is slow.
 
-**Fix:** the hold lasts until its queue is half full, and all but the last 500 packets leave at four times the rate at which they arrived. The pace ends early if the queue grows meanwhile.
+**Failed attempt (d60e3a1, undone):** The hold lasted up to 16,383 packets, which left at four times their arrival rate. That kept the order in this test, but not at 40,000 frames/s (152 of 12,403 reordered).
+It also [lost over 5,000 frames](paced-release-overflows-receiver.md) behind an ordinary firewall. A lower rate only moves that threshold, because the command does not know what a receiver can take.
 
-**Cost:** behind a firewall that drops the probes, a busy host's traffic is now held for up to 2 s too, and its release takes a third of that again. `--path-delay-spread-us` shortens it.
+**Not tried:** holding only the packets for the peers with an unmeasured path, or a long hold only if a peer answers some probes. Both would still risk that loss for those peers.
 
-**Still open:** [a busier host](unmeasured-path-fills-hold-queue.md).
-
-**Tests:** `OwnerChangeTest.UnmeasuredPathHoldsThousandsOfPacketsAndPacesTheirRelease`, `tests/regression/adoption/unmeasured-path-reorders-busy-host.py`.
+**Test:** `tests/regression/adoption/unmeasured-path-reorders-busy-host.py`, an expected failure.

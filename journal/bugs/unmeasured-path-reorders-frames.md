@@ -1,6 +1,6 @@
 # An owner change reorders frames on a path that is over 128 ms slower and drops TCP
 
-Status: fixed. Severity 2. Found by a developer, as the limit of [k15-slow-path-drops-probes](k15-slow-path-drops-probes.md).
+Status: fixed while the hold stays under 1,000 packets. Severity 2. Found by a developer, as the limit of [k15-slow-path-drops-probes](k15-slow-path-drops-probes.md).
 
 **Cause:** nothing measures such a path, and the command assumed 128 ms.
 
@@ -8,6 +8,6 @@ Status: fixed. Severity 2. Found by a developer, as the limit of [k15-slow-path-
 
 **Cost:** behind a firewall that drops the probes, an owner change holds a quiet host's traffic for 2 s. `--path-delay-spread-us` shortens it.
 
-**Followed by:** [a busy host](unmeasured-path-reorders-busy-host.md).
+**Still open:** [a busy host](unmeasured-path-reorders-busy-host.md).
 
 **Test:** `tests/regression/adoption/unmeasured-path-reorders-frames.py`.

@@ -27,8 +27,8 @@ constexpr auto kClassifierExitDelay = 100us;
 
 /// For an unmeasured path it waits a packet's lifetime, unless that would risk held packets.
 void wait_for_spread(Gate& gate, const OwnerChange& change) {
-  // The rest of the queue takes the packets that arrive during the release.
-  constexpr uint64_t kMaxHeldCount = Gate::kCapacityPackets / 2;
+  // The default queue of a guest's TAP device on an unmanaged peer, which may get the whole burst.
+  constexpr uint64_t kMaxHeldCount = 1000;
   constexpr auto kCheckInterval = 1ms;
   const auto deadline = std::chrono::steady_clock::now() + protocol::kMaxPacketLifetime;
   std::this_thread::sleep_for(change.path_delay_spread);
@@ -37,21 +37,6 @@ void wait_for_spread(Gate& gate, const OwnerChange& change) {
     gate.extend_deadline(kCheckInterval);
     std::this_thread::sleep_for(kCheckInterval);
   }
-}
-
-/// A guest on an unmanaged peer may get all packets that wait_for_spread() has held.
-std::optional<bridge::ReleasePace> select_release_pace(const Gate& gate,
-                                                       const OwnerChange& change) {
-  // Half of the default queue of that guest's TAP device.
-  constexpr uint64_t kBurstCount = 500;
-  // The ratio of the release rate to the arrival rate.
-  constexpr uint64_t kSpeedup = 4;
-  if (!change.has_unmeasured_path) {
-    return std::nullopt;
-  }
-  return bridge::ReleasePace{
-      .interval = gate.get_time_since_close() / (kSpeedup * gate.get_held_count() + 1),
-      .burst_count = kBurstCount};
 }
 
 /// Returns true if the old paths are empty. The gate is closed afterwards.
@@ -94,7 +79,7 @@ void run_steps(Gate& gate, Steering& steering, EchoProber& prober, const OwnerCh
       change.on_owner_changed();
       spdlog::debug("the owner has changed");
     }
-    gate.release_packets(select_release_pace(gate, change));
+    gate.release_packets();
     if (is_drained) {
       return;
     }

@@ -9,7 +9,6 @@
 #include <atomic>
 #include <cstring>
 #include <thread>
-#include <utility>
 
 #include "common/system_error.h"
 #include "wire/headers.h"
@@ -96,10 +95,6 @@ std::chrono::nanoseconds Gate::get_hold_duration() const {
   return std::chrono::nanoseconds(state_.open_time_ns - state_.close_time_ns);
 }
 
-std::chrono::nanoseconds Gate::get_time_since_close() const {
-  return std::chrono::nanoseconds(get_time_ns() - state_.close_time_ns);
-}
-
 uint64_t Gate::get_held_count() const {
   return decode_held_count(std::atomic_ref(state_.gate).load());
 }
@@ -149,28 +144,8 @@ bool Gate::wait_for_backlog(uint64_t max_count) const {
   return true;
 }
 
-void Gate::release_at_pace(const ReleasePace& pace, wire::MutableBytes buffer) {
-  constexpr auto kMaxLag = 1ms;
-  const uint64_t first_count = get_held_count();
-  const auto is_paced = [&] {
-    const auto count = static_cast<int64_t>(get_held_count() - state_.released_count);
-    return std::cmp_greater(count, pace.burst_count) &&
-           std::cmp_less(count, first_count + pace.burst_count) &&
-           state_.released_count < 2 * first_count;
-  };
-  for (auto due_time = Clock::now();
-       is_paced() && release_packet(buffer) && wait_for_backlog(kMaxBacklogCount);) {
-    extend_deadline({});
-    due_time = std::max(due_time, Clock::now() - kMaxLag) + pace.interval;
-    std::this_thread::sleep_until(due_time);
-  }
-}
-
-void Gate::release_packets(std::optional<ReleasePace> pace) {
+void Gate::release_packets() {
   std::vector<uint8_t> buffer(kMaxPacketSize);
-  if (pace) {
-    release_at_pace(*pace, buffer);
-  }
   std::atomic_ref gate(state_.gate);
   auto enqueue_deadline = Clock::time_point::max();
   bool is_backlog_moving = true;

@@ -9,13 +9,6 @@
 
 namespace overlay::bridge {
 
-struct ReleasePace {
-  /// The mean time between two packets.
-  std::chrono::nanoseconds interval;
-  /// The pace ends once at most this many packets are left.
-  uint64_t burst_count;
-};
-
 class Gate {
  public:
   /// The longest transmit queue that Linux accepts.
@@ -36,12 +29,10 @@ class Gate {
   void extend_deadline(std::chrono::nanoseconds duration);
   /// Passes the held packets to the current owner, and opens the gate at an instant when none is
   /// left. Any process that shares the hold queue may call it, also on an open gate.
-  /// With a `pace`, packets leave at up to that rate, so that they overflow no receiver's queue.
-  void release_packets(std::optional<ReleasePace> pace = std::nullopt);
+  void release_packets();
   /// Makes the uplink of `slot` receive an IPv4 packet for `destination_mac`.
   void inject_packet(uint32_t slot, uint64_t destination_mac, wire::Bytes packet);
   std::chrono::nanoseconds get_hold_duration() const;
-  std::chrono::nanoseconds get_time_since_close() const;
   /// Since the gate was closed.
   uint64_t get_held_count() const;
   uint64_t get_released_count() const { return state_.released_count; }
@@ -51,8 +42,6 @@ class Gate {
       : state_(state), hold_queue_(std::move(hold_queue)) {}
 
   bool release_packet(wire::MutableBytes buffer);
-  /// Returns with the gate closed, also if the packets arrive faster than `pace`.
-  void release_at_pace(const ReleasePace& pace, wire::MutableBytes buffer);
   /// Returns false if more than `max_count` released packets stay in the CPUs' backlogs.
   bool wait_for_backlog(uint64_t max_count) const;
 

@@ -359,8 +359,8 @@ TEST_P(OwnerChangeTest, FailedFlushLeavesEveryPacketToOldOwner) {
   EXPECT_EQ(read_sequences(socket_), sent);
 }
 
-TEST_P(OwnerChangeTest, UnmeasuredPathHoldsThousandsOfPacketsAndPacesTheirRelease) {
-  Sequences sent(2000);
+TEST_P(OwnerChangeTest, HoldForAnUnmeasuredPathEndsAtTheLengthOfAGuestsQueue) {
+  Sequences sent(1000);
   std::iota(sent.begin(), sent.end(), 0);
   const auto send_during_hold = [&](auto) {
     if ((steering_.get_state().gate & kGateClosed) != 0) {
@@ -375,8 +375,7 @@ TEST_P(OwnerChangeTest, UnmeasuredPathHoldsThousandsOfPacketsAndPacesTheirReleas
                                                  .host_address = kHostAddress,
                                                  .has_unmeasured_path = true,
                                                  .flush_old_owner = send_during_hold});
-  // After 2 s, all but 500 packets leave at four times their arrival rate.
-  EXPECT_GE(result.hold_duration, 2350ms);
+  EXPECT_LT(result.hold_duration, 2s);
   EXPECT_EQ(read_sequences(relay_), sent);
 }
 

@@ -3,7 +3,7 @@
 
 Packets from h1 to h2 with an odd source port take a path of 60 ms, which drops TCP. A guest on h1
 sends 32 UDP flows while h1 is adopted. With --control, the slow path carries TCP too.
---delay-ms=N replaces its delay. With --flood, the other guest sends up to 40,000 frames/s.
+--delay-ms=N replaces its delay.
 """
 
 import os
@@ -43,11 +43,6 @@ def check_order(fleet, is_control):
             number += 1
             frames.extend(receiver.read_frames())
 
-    def send_flood():
-        while "--flood" in sys.argv and not stop_event.wait(0.005):
-            for _ in range(200):
-                receiver.send_frame(sender.mac, 0)
-
     sender, receiver = fleet.create_guests(1, 2)
     fleet.apply_guests(sender, receiver)
     DelayLine(sender.host, receiver.host, get_delay_s)
@@ -56,7 +51,6 @@ def check_order(fleet, is_control):
     frames, stop_event = [], threading.Event()
     thread = threading.Thread(target=send_flows, daemon=True)
     thread.start()
-    threading.Thread(target=send_flood, daemon=True).start()
     time.sleep(0.5)
     sender.host.run_adopt("take-over")
     time.sleep(1)
