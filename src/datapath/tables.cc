@@ -21,7 +21,7 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
   }
 
   bool have_peers_changed = !removals.removed_hosts().empty();
-  for (schema::Host host : update.hosts()) {
+  for (const schema::Host& host : update.hosts()) {
     if (host.address() == context_.config.address) {
       set_unmanaged(host.unmanaged());
       continue;
@@ -31,10 +31,10 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
       peer = create_peer(host.address());
       have_peers_changed = true;
     }
-    host.set_unmanaged(has_missed_hand_back(host.address()) || host.unmanaged());
-    have_peers_changed |= peer->is_unmanaged() != host.unmanaged();
-    peer->configure(host);
+    have_peers_changed |= configure_peer(*peer, host);
+    listed_hosts_[host.address()] = host;
   }
+  have_peers_changed |= expire_owner_overrides();
   if (have_peers_changed) {
     link_peers(/*skips_staged_networks=*/removals.removed_hosts().empty());
   }
@@ -53,6 +53,37 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
   }
   absl::erase_if(learned_locations_,
                  [&](const auto& entry) { return !is_plausible(entry.first, entry.second); });
+}
+
+bool Tables::configure_peer(Peer& peer, schema::Host host) {
+  host.set_unmanaged(has_missed_hand_back(host.address()) || host.unmanaged());
+  const bool has_owner_changed = peer.is_unmanaged() != host.unmanaged();
+  peer.configure(host);
+  return has_owner_changed;
+}
+
+void Tables::override_owner(Peer& peer, bool is_unmanaged, uint64_t revision) {
+  uint64_t& expiry_revision = owner_override_revisions_[peer.get_address()];
+  expiry_revision = std::max(expiry_revision, revision);
+  if (peer.is_unmanaged() != is_unmanaged) {
+    peer.set_unmanaged(is_unmanaged);
+    link_peers();
+  }
+}
+
+bool Tables::expire_owner_overrides() {
+  bool has_owner_changed = false;
+  absl::erase_if(owner_override_revisions_, [&](const auto& entry) {
+    const auto& [address, expiry_revision] = entry;
+    if (expiry_revision > revision_) {
+      return false;
+    }
+    if (const auto listed = listed_hosts_.find(address); listed != listed_hosts_.end()) {
+      has_owner_changed |= configure_peer(*peers_.at(address), listed->second);
+    }
+    return true;
+  });
+  return has_owner_changed;
 }
 
 void Tables::update_boot_revision() {
@@ -112,6 +143,7 @@ void Tables::remove_entries(const schema::TableUpdate& update, VmListener& liste
     remove_network(vni, listener);
   }
   for (wire::Ipv4Address address : update.removed_hosts()) {
+    listed_hosts_.erase(address);
     // Tables from before a move may lack the VM's new host.
     if (std::ranges::none_of(learned_locations_, [&](const auto& entry) {
           return entry.second.epoch > revision_ && entry.second.host == address;
@@ -249,11 +281,15 @@ void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& li
     if (learned->second.host != address) {
       get_or_add_peer(learned->second.host);
     }
-    // Both hosts of such a move are managed, so tables that miss it may also miss an adoption.
-    for (const wire::Ipv4Address host : {learned->second.host, learned->second.previous_host}) {
-      if (Peer* peer = find_peer(host); is_ahead && peer != nullptr && peer->is_unmanaged()) {
-        peer->configure({});
-        link_peers();
+    // Both hosts of an ordered move are managed, so tables that miss it may also miss an adoption.
+    // A location that is settled, or that a cold move has introduced, can be on an unmanaged host.
+    const uint64_t move_revision = (learned->second.epoch + 1) / 2;
+    if (is_ahead && move_revision > revision_ && !learned->second.is_settled &&
+        learned->second.epoch != learned->second.run_epoch) {
+      for (const wire::Ipv4Address host : {learned->second.host, learned->second.previous_host}) {
+        if (Peer* peer = find_peer(host); peer != nullptr && peer->is_unmanaged()) {
+          override_owner(*peer, /*is_unmanaged=*/false, move_revision);
+        }
       }
     }
   }
@@ -324,8 +360,7 @@ void Tables::learn_owner(Peer& peer, bool is_unmanaged, uint64_t revision) {
   } else {
     context_.config.runtime_record->erase_entry(key);
   }
-  peer.set_unmanaged(is_unmanaged);
-  link_peers();
+  override_owner(peer, is_unmanaged, revision);
 }
 
 void Tables::link_peers(bool skips_staged_networks) {

@@ -163,6 +163,13 @@ class Tables {
   /// for `update`.
   void commit_staged_entries(const schema::TableUpdate& update);
   std::unique_ptr<Peer> create_peer(wire::Ipv4Address address);
+  /// Applies the entry `host`. Returns true if that changes whether `peer` is unmanaged.
+  bool configure_peer(Peer& peer, schema::Host host);
+  /// Replaces the owner in the entry of `peer` until the tables reach `revision`.
+  void override_owner(Peer& peer, bool is_unmanaged, uint64_t revision);
+  /// Restores the entries whose override has expired, because an update omits an unchanged entry.
+  /// Returns true if that changes whether a peer is unmanaged.
+  bool expire_owner_overrides();
   void update_boot_revision();
   /// True if the host `address` has reported a hand-back that is newer than the tables.
   bool has_missed_hand_back(wire::Ipv4Address address) const;
@@ -183,6 +190,10 @@ class Tables {
   PeerSchedule& schedule_;
   LocalPorts& ports_;
   absl::btree_map<wire::Ipv4Address, std::unique_ptr<Peer>> peers_;
+  /// The entries of those `peers_` that the tables list.
+  absl::flat_hash_map<wire::Ipv4Address, schema::Host> listed_hosts_;
+  /// By peer: the `revision` of override_owner().
+  absl::btree_map<wire::Ipv4Address, uint64_t> owner_override_revisions_;
   absl::btree_map<uint32_t, std::unique_ptr<Network>> networks_;
   VmIndex vm_index_;
   std::unique_ptr<StagedEntries> staged_;

@@ -440,6 +440,19 @@ TEST_F(MissedAdoption, TheTablesOfALaterHandBackTakeEffect) {
   expect_all_delivered();
 }
 
+TEST_F(MissedAdoption, AnUpdateThatOmitsTheUnchangedEntryRestoresIt) {
+  fleet.get_engine(1).apply_tables(make_host_update(1, /*is_unmanaged=*/false, 6));
+  send_stream(100ms, 10ms);
+  ASSERT_EQ(get_next_frame_format(), kGeneve);
+  // Revision 7 has handed the host back.
+  schema::TableUpdate update;
+  update.set_revision(7);
+  fleet.get_engine(0).apply_tables(update);
+  send_stream(2100ms, 10ms);
+  EXPECT_EQ(get_next_frame_format(), kVxlan);
+  expect_all_delivered();
+}
+
 TEST(SpentPollBudget, APairThatSendsUnderItsLeaseTriesARouteEvery25Milliseconds) {
   TestFleet fleet(5, STAGE_SWITCHED);
   TestVm& sender = fleet.add_vm(0);

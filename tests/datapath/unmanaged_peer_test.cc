@@ -575,5 +575,59 @@ TEST_F(UnknownHandBack, TheSenderUsesLeasesAgainAfterTheNextAdoption) {
   EXPECT_EQ(receiver.received_frames.size(), 30);
 }
 
+/// kPeerHost learns from kOldHost that a VM has moved to the unmanaged kNewHost.
+class MoveToKernelHost : public ::testing::Test {
+ protected:
+  MoveToKernelHost() {
+    fleet.apply_tables(make_host_update(kNewHost, /*is_unmanaged=*/true, 1));
+    fleet.get_host(kNewHost).is_paused = true;
+    send_frames(mover, 10);
+    update.set_revision(2);
+    entry.set_vni(kVni);
+    entry.set_mac(mover.mac);
+    protocol::relocate_vm(entry, get_address(kNewHost), 2);
+  }
+
+  void send_frames(const TestVm& destination, int count) {
+    for (; count > 0; --count, fleet.advance(10ms)) {
+      fleet.send_frame(sender, sender.make_frame(destination.mac));
+    }
+  }
+
+  void announce_move() {
+    fleet.get_engine(kOldHost).apply_tables(update);
+    send_frames(mover, 300);
+  }
+
+  void expect_kernel_guest_gets_frames() {
+    link.frames.clear();
+    send_frames(kernel_guest, 20);
+    EXPECT_EQ(link.frames.size(), 20);
+  }
+
+  TestFleet fleet{3, STAGE_LEGACY};
+  TestVm& sender = fleet.add_vm(kPeerHost);
+  TestVm& mover = fleet.add_vm(kOldHost);
+  TestVm& kernel_guest = fleet.add_vm(kNewHost);
+  KernelLink link{fleet, kPeerHost, kNewHost};
+  schema::TableUpdate update;
+  schema::Vm& entry = *update.add_vms();
+};
+
+TEST_F(MoveToKernelHost, ASenderWithOldTablesStillReachesThatHost) {
+  entry.set_run_epoch(2);
+  announce_move();
+  EXPECT_THAT(link.frames, ::testing::Not(IsEmpty()));
+  expect_kernel_guest_gets_frames();
+}
+
+TEST_F(MoveToKernelHost, TheTablesRestoreAHostThatAnUnsettledLocationMadeManaged) {
+  entry.add_former_host_addresses(get_address(kPeerHost));
+  announce_move();
+  fleet.get_engine(kPeerHost).apply_tables(update);
+  fleet.advance(3s);
+  expect_kernel_guest_gets_frames();
+}
+
 }  // namespace
 }  // namespace overlay::testing
