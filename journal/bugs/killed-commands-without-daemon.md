@@ -4,7 +4,11 @@ Status: open. Severity 2. Found by a developer, as what remains after the fix fo
 
 **How it shows:** with `overlayd` paused, 50 of 50 held frames are lost. A handover during the hold does not pass the descriptor on either.
 
-**Why it stays:** all three processes that have the frames have failed. The gate opens by itself after 1 s so that the traffic resumes, and a later release would reorder it.
-Each further holder survives one more failure, and no number of them survives all. No reviewer has checked this argument.
+**Cause:** only the command's two processes and `overlayd` have the hold queue's descriptor. The gate opens by itself after 1 s so that the traffic resumes, and a paused `overlayd`
+then discards the frames, because a later release would reorder them.
+
+**What cannot be fixed:** the frames are gone once every holder of the descriptor is dead. A reviewer found that this covers no more than that: a paused `overlayd` still has the frames.
+
+**Not tried:** passing the descriptor to a successor or to `keep-devices`.
 
 **Test:** `tests/regression/adoption/killed-commands-without-daemon.py`, an expected failure.

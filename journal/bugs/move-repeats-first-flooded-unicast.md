@@ -8,9 +8,12 @@ Status: open. Severity 3. Found by a developer. The rest of [move-repeats-floode
 
 **Tried:** Pairing them in every case (6b1f8a6) [lost 3 of 600 identical frames](identical-unicast-lost-in-move.md) of a sender that did not flood. A repeat is the smaller harm.
 
-**Why no fix is possible on the managed hosts:** In one run, the kernel floods one frame. In another, its guest sends the frame twice, and `sync` replaces the entry
+**Why the managed hosts alone cannot fix it:** In one run, the kernel floods one frame. In another, its guest sends the frame twice, and the host's entry changes
 between the two. Both hosts get the same bytes in both runs: VXLAN has no flag for a flood, and the outer source port is a hash of the frame. The times can be equal too,
-because a replacement takes no pause and the two paths' delays are unknown. The first run needs one delivery and the second two. The hosts can only choose the error, or use
-evidence from other frames, and a first flood has none. An entry for the VM on the unmanaged host, which `sync` writes, prevents the flood.
+because a replacement takes no pause and the two paths' delays are unknown. The first run needs one delivery and the second two, so the hosts can only choose between a loss
+and a repeat. An entry for the VM on the unmanaged host, which `sync` writes, prevents the flood.
+
+**Not tried:** A reviewer found that this proves no fix impossible only for a host that runs no `sync`. `sync` could announce its entry change, or mark floods
+by giving the flood-list entries a port or VNI of their own.
 
 **Test:** `tests/regression/adoption/move-repeats-first-flooded-unicast.py`, an expected failure.

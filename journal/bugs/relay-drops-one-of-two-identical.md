@@ -4,6 +4,10 @@ Status: open. Severity 3. Found by a developer who read the code. The rest of [r
 
 **Trigger:** An unmanaged host's guest sends the same frame twice, and the host's entry changes between the two. The direct one reaches the new host first, or within 5 ms of the relayed one.
 
-**Cause:** That is what the two copies of one flooded frame look like, and [nothing tells them apart](move-repeats-first-flooded-unicast.md). Without the pairing, a flood's first frames would arrive twice.
+**Cause:** That is what the two copies of one flooded frame look like, and the new host pairs them. Without the pairing, a flood's first frames would arrive twice.
+Where [the copies cannot be told apart](move-repeats-first-flooded-unicast.md), that forces a loss or a repeat. The loss here is the code's choice.
+
+**Not tried:** A reviewer found that the copies have to look alike only on a host that runs no `sync`. `sync` could announce its entry change, or mark floods
+by giving the flood-list entries a port or VNI of their own.
 
 **Test:** `tests/regression/adoption/relay-drops-one-of-two-identical.py`, an expected failure that depends on timing.
