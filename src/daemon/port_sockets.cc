@@ -107,6 +107,24 @@ void PortSockets::mark_removed_vms(const std::function<bool(datapath::VmKey)>& h
   }
 }
 
+void PortSockets::mark_released_names() {
+  const std::scoped_lock lock(mutex_);
+  std::set<std::string> current_names;
+  for (const auto& [vm, owner] : owners_) {
+    current_names.insert(owner.vm_name);
+  }
+  for (const auto& [key, value] : record_.list_entries(RecordKind::kSocketGuest)) {
+    SocketGuest guest = parse_guest(value);
+    const auto owner = owners_.find({guest.vni(), guest.mac()});
+    const bool is_released = owner != owners_.end() ? owner->second.vm_name != guest.vm_name()
+                                                    : !current_names.contains(guest.vm_name());
+    if (is_released && !guest.is_name_released()) {
+      guest.set_is_name_released(true);
+      record_.put_entry(key, guest.SerializeAsString());
+    }
+  }
+}
+
 bool PortSockets::has_reached_vm(datapath::VmKey vm, uint64_t process_id) const {
   return std::ranges::any_of(
       record_.list_entries(RecordKind::kSocketGuest), [&](const auto& entry) {
@@ -146,7 +164,8 @@ bool PortSockets::admit_connection(datapath::VmKey vm, uint64_t process_id) {
   if (const auto value = record_.find_entry(key)) {
     const SocketGuest earlier = parse_guest(*value);
     if (earlier.vni() != vm.vni || earlier.network_name() != owner.network_name ||
-        (earlier.mac() != vm.mac && owners_.contains({earlier.vni(), earlier.mac()}))) {
+        (earlier.mac() != vm.mac &&
+         (earlier.is_name_released() || owners_.contains({earlier.vni(), earlier.mac()})))) {
       refusals_[key] = {vm, fmt::format("the port of VM '{}' refuses {}, which used that "
                                         "name for another VM in network '{}'; restart that guest",
                                         owner.vm_name, GuestProcesses::format_process(process_id),

@@ -41,6 +41,9 @@ class PortSockets {
   void rename_sockets(const std::map<datapath::VmKey, std::string>& new_names);
   /// The guests of the VMs for which `has_vm` is false no longer follow that address to a new name.
   void mark_removed_vms(const std::function<bool(datapath::VmKey)>& has_vm);
+  /// Call it once the tables' ports exist. A guest whose name has no socket, or whose VM has
+  /// another name, is refused from then on if that name leads to another address.
+  void mark_released_names();
 
   /// False if the peer of `connection` is the guest of another VM that had the name of `vm`.
   /// The other arguments are those of io::PeerFilter.

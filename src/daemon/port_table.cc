@@ -154,6 +154,7 @@ std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tab
   sockets_.mark_removed_vms([&](datapath::VmKey vm) {
     return tables.get_vms().contains({vm.vni, vm.mac});
   });
+  sockets_.mark_released_names();
   sockets_.update_directory();
   tap_devices_.finish_round(!error.empty());
   may_lack_ports_ = !error.empty();

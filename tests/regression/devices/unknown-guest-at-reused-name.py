@@ -8,15 +8,12 @@ PID namespace and no SO_PEERPIDFD, as before Linux 6.5. --control keeps the name
 """
 
 import ctypes
-import multiprocessing
-import os
 import signal
 import struct
-import time
 
 from device_fleet import (BIN_DIRECTORY, LIBC, Fleet, SetupError, format_vm, get_vm_mac,
                           run_in_private_namespaces, wait_until)
-from virtio_driver import GET_FEATURES, VirtioDriver
+from guest_process import GuestProcess
 
 PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 22, 2
 SYS_GETSOCKOPT, SO_PEERPIDFD = 55, 77
@@ -33,32 +30,6 @@ def disable_peer_pidfd():
     program = struct.pack("HP", len(instructions), ctypes.addressof(code))
     if LIBC.prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, program, 0, 0) != 0:
         raise SetupError(f"PR_SET_SECCOMP failed with errno {ctypes.get_errno()}")
-
-
-def serve_connection_requests(socket_path, pipe):
-    memory_descriptor = os.memfd_create("guest")
-    pipe.send(True)
-    while pipe.recv():
-        try:
-            with VirtioDriver(socket_path, memory_descriptor=memory_descriptor).connection as peer:
-                peer.send(struct.pack("III", GET_FEATURES, 1, 0))
-                pipe.send(bool(peer.recv(20)))
-        except OSError:
-            pipe.send(False)
-
-
-class GuestProcess:
-    def __init__(self, socket_path):
-        self._pipe, child_pipe = multiprocessing.Pipe()
-        multiprocessing.Process(target=serve_connection_requests, args=(socket_path, child_pipe),
-                                daemon=True).start()
-        self._pipe.recv()
-        # File times have the resolution of the kernel's tick.
-        time.sleep(0.05)
-
-    def is_admitted(self):
-        self._pipe.send(True)
-        return self._pipe.recv()
 
 
 def reuse_name(fleet, number, network):

@@ -1,0 +1,10 @@
+#!/usr/bin/env python3
+"""A removed VM's guest must not get the port of a new VM with that name in the same network.
+
+With --control, only the VM's `mac` is edited, and its guest must be admitted.
+"""
+
+from device_fleet import run_in_private_namespaces
+from name_reuse import check_name_reuse
+
+run_in_private_namespaces(lambda is_control: check_name_reuse(is_control, is_daemon_stopped=False))
