@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
 """A paused device keeper must not keep QEMU from reconnecting after a restart of overlayd.
 
-The keeper gets SIGSTOP, and h1's overlayd is stopped with SIGTERM and started again. --control
+The keeper is put into a ptrace stop, which overlayd's SIGCONT does not end, and h1's overlayd is
+stopped with SIGTERM and started again. vm3's tap port ensures that h1 has a keeper. --control
 leaves the keeper running.
 """
 
 import contextlib
+import ctypes
 import os
 import signal
 import time
@@ -15,17 +17,29 @@ from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm,
                           run_in_private_namespaces)
 from qemu_vm import QemuVm
 
+PTRACE_SEIZE = 0x4206
+PTRACE_INTERRUPT = 0x4207
+LIBC = ctypes.CDLL(None, use_errno=True)
+
 
 def pause_keepers():
+    pids = []
     # The fleet has its own PID namespace.
     for path in Path("/proc").glob("[0-9]*/comm"):
         with contextlib.suppress(OSError):
             if path.read_text().strip() == "overlay-devices":
-                os.kill(int(path.parent.name), signal.SIGSTOP)
+                pids.append(int(path.parent.name))
+    if len(pids) != 2:
+        raise SetupError(f"found {len(pids)} device keepers, expected 2")
+    for pid in pids:
+        for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
+            if LIBC.ptrace(request, pid, None, None) != 0:
+                raise SetupError(f"ptrace of process {pid}: {os.strerror(ctypes.get_errno())}")
+        os.waitpid(pid, 0)
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
+    fleet = Fleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2), format_vm(3, 1)])
     fleet.start_hosts()
     fleet.attach_guest(2, 2)
     QemuVm(fleet, 1, 1)
