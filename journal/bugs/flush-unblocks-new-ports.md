@@ -7,7 +7,7 @@ Status: fixed, except for [the time until the restoration](flush-precedes-restor
 **Cause:** the table `bridge overlayd` has no owner, and only a running `overlayd` wrote it again.
 
 **Fix:** the device keeper runs on every adopted host. It saves the table after each transaction and once a second, and restores it after a flush. The empty table
-`overlayd-flush-marker` distinguishes a flush from a hand-back of any release, which deletes only `overlayd`.
+`overlayd-flush-marker` distinguishes a flush from a hand-back, which deletes only `overlayd`. For earlier releases, see [rollback-keeps-port-filter](rollback-keeps-port-filter.md).
 
 **Wrong guess:** that Linux accepts its own dump of a rule. It lists a timeout in each `dynset` expression, and refuses it for a set without timeouts.
 

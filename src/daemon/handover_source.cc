@@ -12,6 +12,7 @@
 
 #include "common/program.h"
 #include "common/unix_socket.h"
+#include "daemon/device_keeper.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
 #include "daemon/memory_file.h"
@@ -423,6 +424,7 @@ void HandoverSource::finish_committed_attempt() const {
   }
   if (!attempt_->accepts_state_files) {
     host_.events->remove_event_file();
+    DeviceKeeperClient(config_.runtime_directory).close_local_descriptors();
   }
   ::sd_notifyf(0, "MAINPID=%d", process.pid);
   spdlog::info("handed over to process {}", process.pid);

@@ -1,7 +1,7 @@
 // Restores an nftables table of the bridge family after `nft flush ruleset`.
 //
 // An empty marker table distinguishes a flush, which deletes it too, from a deletion of the table
-// by its writer. The restored table has no owner, so any release can update or delete it.
+// by its writer. The restored table has no owner, so its writer can update or delete it.
 #pragma once
 
 #include <string>
@@ -20,6 +20,9 @@ class TableBackup {
   /// Saves the table, or restores it if a flush has deleted it. Discards the backup if
   /// `is_required` is false.
   void update_backup(bool is_required);
+  bool has_backup() const { return !commands_.empty(); }
+  /// Deletes the table, its marker and its backup.
+  void remove_table();
 
  private:
   void save_table(nl_sock* socket, uint32_t generation);

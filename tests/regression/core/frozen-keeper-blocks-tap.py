@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""A restarted overlayd must attach to a TAP device although the device keeper does not answer.
+
+The keeper is in a ptrace stop, which SIGCONT does not end. With --control, it runs.
+"""
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+from fleet import LIBC, SetupError, run_test, wait_until
+
+PTRACE_SEIZE = 0x4206
+PTRACE_INTERRUPT = 0x4207
+
+
+def find_keeper_pid():
+    """Returns the ID of the keeper once it has a TAP device. The PID namespace is the fleet's."""
+    for path in Path("/proc").glob("[0-9]*/comm"):
+        with contextlib.suppress(OSError):
+            if path.read_text().strip() == "overlay-devices" and any(
+                    os.readlink(link) == "/dev/net/tun" for link in path.parent.glob("fd/*")):
+                return int(path.parent.name)
+    return None
+
+
+def test_restart(fleet, is_control):
+    host = fleet.add_vm(fleet.add_host()).host
+    fleet.start_fleet()
+    pid = wait_until(find_keeper_pid, 20, "the device keeper")
+    if not is_control:
+        for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
+            if LIBC.ptrace(request, pid, None, None) != 0:
+                raise SetupError(f"ptrace request {request:#x} failed for process {pid}")
+        os.waitpid(pid, 0)
+    host.stop_daemon(signal.SIGTERM)
+    host.start_daemon()
+    is_attached = wait_until(lambda: host.get_status().get("error") == "", 3)
+    return not is_attached, f"the host's error is {host.get_status().get('error')!r}"
+
+
+run_test(test_restart)
