@@ -8,6 +8,12 @@ but nothing was lost in 3 runs. An idle machine, a vhost-user uplink and the sam
 
 **Probable cause:** Only a UDP uplink makes the worker limit its senders, so the overflow outlasts the 500 ms for which missing frames are requested.
 
-**Not tried:** Driving `SenderLimits` from the fill level of the receive ring.
+**A second cause:** In a traced run, the quiet tenant's host refused 99 requests because no run of its copies matched them (`ResendLog::list_requested_frames` returned nothing), and each
+current refusal ends a gap. The first one examined was for an unconfirmed gap of one frame. Why its digest did not match was not found: with further tracing, no request was refused.
 
-**Test:** `tests/regression/core/k14-xdp-overflow-drops-other-tenant.py`, an expected failure.
+**Failed attempt:** `SenderLimits` began at a receive ring that was 90% full, for the worker whose packets filled it. The ring dropped about half to a quarter as many packets, but the other tenant
+still lost frames: 463 and 1,154 against 1,660 and 6,156 with this script, and more than without limits in 3 of 6 pairs of runs with the earlier one, at a load average of 65 to 90.
+It was not kept. A ring holds about 9 ms, so ordinary jitter would renew the limits, and drop the frames of a sender that is within the worker's capacity.
+
+**Test:** `tests/regression/core/k14-xdp-overflow-drops-other-tenant.py`, an expected failure. It used to pass on an idle machine. The receiver now shares a CPU with six of the
+flooding guests.

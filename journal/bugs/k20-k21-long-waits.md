@@ -8,3 +8,6 @@ Status: not reproduced, and not fixed. Severity 3. Found by simulation sweeps; [
 
 **What was run.** Seeds 52576359, 53133535 and 53197568 pass, which proves nothing, since their schedules have changed. Sweeps of 100 s on two threads with
 `--faults slow-port,finalize,stage,filter` and `--faults move,partition,full-disk,power-loss,controller-loss` found no violation. Neither has a test that shows it.
+
+On real daemons, a flow of 10 frames/s ran for 4 s after its path had become 2.3 s slower in one direction, and in another run 1.2 s slower in both. All frames had arrived 12 s later, while
+the delay still lasted. No format was filtered in these two runs, and K21 was not tried.

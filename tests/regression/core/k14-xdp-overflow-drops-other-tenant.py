@@ -3,16 +3,18 @@
 
 Guests on h3 to h18 flood a VM on h2, which has one worker, while another tenant sends from h1 to
 h2. Not every flood causes loss, so it is repeated. With --control, each of those guests sends only
-1,000 frames/s.
+1,000 frames/s. h2 shares one CPU with some of the guests, so that it is too slow on any machine.
 """
 import contextlib
 import os
+import random
 import socket
 import time
 
 from fleet import Stream, run_command, run_test
 
 FLOOD_HOST_COUNT = 16
+CPU_SHARING_GUEST_COUNT = 6
 FLOOD_DURATION_S = 5
 MAX_FLOOD_COUNT = 8
 IP_SIZE = 1400
@@ -41,10 +43,16 @@ def test_flood(fleet, is_control):
     flood_sources = [fleet.add_vm(fleet.add_host(), "noisy") for _ in range(FLOOD_HOST_COUNT)]
     run_command("ethtool -K r2 tx off")
     fleet.start_fleet("switched")
+    shared_cpus = {random.choice(sorted(os.sched_getaffinity(0)))}
+    for thread_id in os.listdir(f"/proc/{destination.host.process.pid}/task"):
+        os.sched_setaffinity(int(thread_id), shared_cpus)
     for _ in range(MAX_FLOOD_COUNT):
         stream = Stream(source, destination, rate=5000, burst_size=5)
         time.sleep(1)
-        for pid in [start_flood(vm, flood_destination, is_control) for vm in flood_sources]:
+        pids = [start_flood(vm, flood_destination, is_control) for vm in flood_sources]
+        for pid in pids[:CPU_SHARING_GUEST_COUNT]:
+            os.sched_setaffinity(pid, shared_cpus)
+        for pid in pids:
             os.waitpid(pid, 0)
         counts = stream.finish_stream(7)
         if counts["lost"] > 0:
