@@ -14,7 +14,7 @@ nobody was limited until one full socket had been read. The queue is now examine
 **Measured.** With 1,400-byte frames for the other tenant, a receiver at nice -20 and a load average of about 70 on 32 cores, it lost 30 and 8 of about 2,550 frames, against 651 and 186.
 The 30 were all in the first 0.5 s. Before, frames were lost throughout the flood.
 
-**Failed attempt.** Blocking only the sources that the latest window found heavy changed nothing (13 to 60 small frames lost, against 6 to 93). A blocked source vanishes from
+**Failed attempt.** Blocking only the sources that the latest window found heavy changed nothing (23 to 60 small frames lost, against 6 to 93). A blocked source vanishes from
 the measurement, and the others fill the socket.
 
 **What remains.** The script's flood fills the socket in 3 ms. A source is known only once its packets have been read, and a worker that waits for a CPU cannot attach the filter in time.

@@ -11,8 +11,8 @@ but nothing was lost in 3 runs. An idle machine, a vhost-user uplink and the sam
 **A second cause:** In a traced run, the quiet tenant's host refused 99 requests because no run of its copies matched them (`ResendLog::list_requested_frames` returned nothing), and each
 current refusal ends a gap. The first one examined was for an unconfirmed gap of one frame. Why its digest did not match was not found: with further tracing, no request was refused.
 
-**Failed attempt:** `SenderLimits` began at a receive ring that was 90% full, for the worker whose packets filled it. The ring dropped about half to a quarter as many packets, but the other tenant
-still lost frames: 463 and 1,154 against 1,660 and 6,156 with this script, and more than without limits in 3 of 6 pairs of runs with the earlier one, at a load average of 65 to 90.
+**Failed attempt:** `SenderLimits` began at a receive ring that was 90% full, for the worker whose packets filled it. The ring dropped 25% to 70% as many packets, but the other tenant
+still lost frames: 463 and 1,154 against 1,660 and 6,156 with this script, and more than without limits in 3 of 5 pairs of runs with the earlier one, at a load average of 65 to 90.
 It was not kept. A ring holds about 9 ms, so ordinary jitter would renew the limits, and drop the frames of a sender that is within the worker's capacity.
 
 **Test:** `tests/regression/core/k14-xdp-overflow-drops-other-tenant.py`, an expected failure. It used to pass on an idle machine. The receiver now shares a CPU with six of the

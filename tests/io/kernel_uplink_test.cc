@@ -181,7 +181,8 @@ class KernelUplinkTest : public ::testing::TestWithParam<UplinkType> {
     return payloads;
   }
 
-  /// Sends `count` copies of `payload` from the peer, as its kernel would.
+  /// Sends `count` copies of `payload` from the peer, as its kernel would, and waits for their
+  /// arrival.
   void send_from_kernel(const Buffer& payload, int count) {
     peer_namespace_.enter();
     const common::FileDescriptor socket = io::udp::create_socket();
@@ -194,6 +195,13 @@ class KernelUplinkTest : public ::testing::TestWithParam<UplinkType> {
                          reinterpret_cast<const sockaddr*>(&destination), sizeof(destination)),
                 payload.size());
     }
+    constexpr uint16_t kMarkerPort = 9;
+    const common::FileDescriptor receiver = io::udp::create_socket();
+    io::udp::bind_socket(receiver.get(), kHost, kMarkerPort);
+    const sockaddr_in marker = io::udp::make_socket_address(kHost, kMarkerPort);
+    ::sendto(socket.get(), "", 1, 0, reinterpret_cast<const sockaddr*>(&marker), sizeof(marker));
+    pollfd entry = {.fd = receiver.get(), .events = POLLIN};
+    ASSERT_EQ(::poll(&entry, 1, 10'000), 1);
   }
 
   datapath::UplinkError receive_error(io::Uplink& uplink) {
