@@ -13,6 +13,11 @@ kernel acknowledges nothing.
 **Why the rest stays:** Without acknowledgments, a frame that an outage dropped looks like one that arrived, so sending it again would repeat frames. The kernel's queue has
 one timeout for all packets, and a longer one would let leased packets outlive their 2 s. Any outage with a known neighbor loses these frames anyway, as under kernel VXLAN.
 
+**Attempt, not kept:** For 5 s after a frame for an unmanaged host, a thread restarted that neighbor's incomplete resolution every 300 ms: it set the state `NUD_NONE`, which stops the timer and
+keeps the queue, and then sent `NTF_USE`. The script lost 0 of 20 frames. With `overlayd` killed after 0.6 s, none of them arrived 16 s later. But by reading, the extension covers the neighbor's whole queue.
+That has the lease requests to the same host, and if the neighbor is also a router, the leased packets of other peers. Those would outlive their 2 s, which risks reordering and repeats.
+The attempt also did nothing for a host behind a router.
+
 **Not tried:** Holding the frames in `overlayd` until netlink reports the neighbor.
 
 **Test:** `tests/regression/adoption/unmanaged-peer-outage-loses-frames.py`, an expected failure.
