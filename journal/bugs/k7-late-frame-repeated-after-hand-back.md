@@ -8,8 +8,13 @@ Status: open. Severity 2. Found by an independent model tester of adoption.
 
 **Cause (from the documents and journal, not traced anew):** A hand-back waits only for the lease, and the kernel honors no fence (journal/fences.md).
 
-**Considered, not built.** A longer wait in `hand-back` only moves the bound. A filter that outlives the hand-back could drop the fenced source
-ports, but the sender's unleased frames use the same ports, and a rebooted sender does not know which to avoid. It needs source ports of their own for
-unleased frames first.
+**Failed attempts:**
+
+| Attempt | Result |
+|---|---|
+| A fence of an unmanaged host lasts 60 s unless a marker lifts it, and `hand-back` waits for that | `hand-back` outlasted the test's 8 s, so the test gave no verdict. 16 of 717 datapath tests failed, among them those for unleased frames that meet a fence. It also only moves the bound |
+| A filter outlives the hand-back and drops the fenced source port. It was an nftables rule, added to the test | 0 of 50 frames arrived twice, against 18 without it. After the sender's reboot it dropped 14 of 256 new flows, against none |
+
+**Not tried:** source ports of their own for unleased frames, which would make that filter safe from a sender that has forgotten the fence.
 
 **Test:** `tests/regression/adoption/k7-late-frame-repeated-after-hand-back.py`, an expected failure.

@@ -1,6 +1,6 @@
 # A fenced frame that outlives its receiver's reboot arrives twice
 
-Status: open, with no attempt in code. Severity 2. A documented limit, reproduced by a model that reviewed those.
+Status: open. Severity 2. A documented limit, reproduced by a model that reviewed those.
 
 **Trigger:** One source port gets 30 s of delay. The sender fences it and sends the frames again, and the receiver reboots before the originals arrive.
 
@@ -8,8 +8,13 @@ Status: open, with no attempt in code. Severity 2. A documented limit, reproduce
 
 **Cause:** Fences are in the runtime record, which a reboot empties. Nothing in the frame shows its age to a new receiver.
 
-**Considered:** Saving each fence on disk before its answer would put an `fsync` into every path failover, and fail with a hung or restored disk. A rebooted
-receiver could instead treat every path as fenced until a marker arrives on it. That needs a new capability, as earlier releases and kernels send no such marker, and
-it would not cover a sender that has rebooted too and reuses the port.
+**Failed attempt:** A receiver without a record of a running sender fenced all its paths at the first lease request, until a marker arrived on each. The test still
+repeated 18 and 19 of 50 frames, and 11 of 1,000 simulation seeds lost a frame, against none without the change. The likely cause of those losses is that the fences also discard
+frames that the sender has never sent again.
+
+**A limit of the test:** It removes the path's delay at the reboot. A trace showed that the slow path's fence was lifted 1 ms after it was set, as a marker overtook the late frames. So this test would
+also defeat a fence that survives the reboot, and its control, which keeps the delay, differs in more than the reboot. A variant that kept the delay failed in its setup.
+
+**Not tried:** Saving each fence on disk before its answer. That would put an `fsync` into every path failover, and fail with a hung or restored disk.
 
 **Test:** `tests/regression/adoption/late-frame-repeated-after-reboot.py`, an expected failure.
