@@ -1,0 +1,12 @@
+# A migration loses one frame if QEMU does not use vhost-net
+
+Status: open. Severity 2. Found by a developer in the libvirt test.
+
+**How it shows:** of 20 frames for a stopped guest, the first does not follow it. The script uses a real QEMU whose guest is stopped, but plays the new host's guest itself.
+
+**Cause:** QEMU reads one frame from the TAP device before it finds that the guest cannot receive. It keeps that frame in a queue which it does not migrate.
+`overlayd` reads back only what is still in the device.
+
+**Not tried:** no change in code. [adoption-bridges.md](../adoption-bridges.md#the-frames-of-a-migrations-downtime) says why copies cannot be matched with what the guest got.
+
+**Test:** `tests/regression/adoption/migration-loses-frame-without-vhost.py`, an expected failure.
