@@ -1,6 +1,7 @@
 #include "io/tap/guest_queues.h"
 
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/if_tun.h>
 #include <poll.h>
@@ -10,6 +11,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
@@ -74,6 +76,15 @@ int get_header_size(const common::FileDescriptor& queue) {
     ::ioctl(queue.get(), TUNGETVNETHDRSZ, &size);
   }
   return size;
+}
+
+/// Never blocks. The file's O_NONBLOCK belongs to the hypervisor, and QEMU sets it.
+ssize_t read_packet(const common::FileDescriptor& queue, const iovec& vector) {
+  const ssize_t size = ::preadv2(queue.get(), &vector, 1, -1, RWF_NOWAIT);
+  // The TAP driver of Linux 6.1 refuses RWF_NOWAIT.
+  return size < 0 && errno == EOPNOTSUPP && (::fcntl(queue.get(), F_GETFL) & O_NONBLOCK) != 0
+             ? ::readv(queue.get(), &vector, 1)
+             : size;
 }
 
 void append_frames(const OffloadHeader& header, wire::MutableBytes packet,
@@ -161,7 +172,7 @@ std::vector<datapath::OwnedFrame> GuestQueues::read_frames(uint64_t& invalid_cou
     std::vector<uint8_t> buffer(header_size + datapath::kMaxGuestFrameSize);
     const iovec vector = {buffer.data(), buffer.size()};
     for (size_t count = 0; count < kMaxPacketCount; ++count) {
-      const ssize_t size = ::preadv2(queue.get(), &vector, 1, -1, RWF_NOWAIT);
+      const ssize_t size = read_packet(queue, vector);
       if (size < static_cast<ssize_t>(header_size + wire::kEthernetHeaderSize)) {
         break;
       }
