@@ -10,6 +10,7 @@
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
 #include "datapath/crash_log.h"
+#include "datapath/inbound_snapshots.h"
 #include "io/mapping.h"
 
 namespace overlay::daemon {
@@ -87,6 +88,8 @@ DataPlane::DataPlane(const Dependencies& dependencies,
   const Config& config = dependencies.config;
   datapath::EngineConfig engine_config = make_engine_config(dependencies, record);
   shared_state_ = engine_config.shared_state;
+  datapath::move_snapshots(*record, engine_config.worker_count,
+                           [&](uint32_t index) { return map_crash_log(config, index); });
   for (uint32_t index = 0; index < uplinks.size(); ++index) {
     engine_config.incarnation = generate_incarnation();
     engine_config.worker_index = index;

@@ -1,5 +1,7 @@
 #include "datapath/inbound_snapshots.h"
 
+#include <map>
+
 #include "datapath/crash_log.h"
 #include "datapath/tables.h"
 
@@ -22,6 +24,11 @@ bool are_snapshots_valid(const Context& context) {
 
 std::span<InboundSnapshot> get_snapshots(CrashLog& log) {
   return std::span(log.snapshots).first(std::min(log.snapshot_count, log.snapshots.size()));
+}
+
+uint32_t select_worker(const InboundSnapshot& snapshot, uint32_t worker_count) {
+  return wire::select_receive_worker(
+      snapshot.peer, wire::kFirstLanePort + snapshot.worker * wire::kLaneCount, worker_count);
 }
 
 void restore_snapshot(Context& context, const InboundSnapshot& snapshot,
@@ -87,6 +94,35 @@ void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_ind
   snapshot.peer = peer;
   log->snapshot_count = std::max(snapshots.size(), index + 1);
   worker.snapshot = &snapshot;
+}
+
+void move_snapshots(protocol::RuntimeRecord& record, uint32_t worker_count,
+                    const std::function<std::shared_ptr<CrashLog>(uint32_t)>& get_log) {
+  std::map<uint32_t, std::vector<InboundSnapshot>> snapshots_by_worker;
+  for (uint32_t index = 0; index < wire::kMaxWorkerCount; ++index) {
+    const protocol::RecordKey key = {RecordKind::kInboundSnapshots, index};
+    const uint64_t old_count = protocol::decode_number(record.find_entry(key)).value_or(0);
+    if (old_count == 0 || old_count == worker_count || old_count > wire::kMaxWorkerCount) {
+      continue;
+    }
+    // A process that is killed before the end leaves no entry for a log that it has changed.
+    record.erase_entry(key);
+    const std::shared_ptr<CrashLog> log = get_log(index);
+    for (const InboundSnapshot& snapshot :
+         log ? get_snapshots(*log) : std::span<InboundSnapshot>()) {
+      if (snapshot.worker < wire::kMaxWorkerCount && select_worker(snapshot, old_count) == index) {
+        snapshots_by_worker[select_worker(snapshot, worker_count)].push_back(snapshot);
+      }
+    }
+  }
+  for (const auto& [index, snapshots] : snapshots_by_worker) {
+    if (const std::shared_ptr<CrashLog> log = get_log(index)) {
+      log->snapshot_count = std::min(snapshots.size(), log->snapshots.size());
+      std::copy_n(snapshots.begin(), log->snapshot_count, log->snapshots.begin());
+      record.put_entry({RecordKind::kInboundSnapshots, index},
+                       protocol::encode_number(worker_count));
+    }
+  }
 }
 
 void restore_snapshots(Context& context, Tables& tables) {

@@ -72,7 +72,7 @@ struct HostHistory {
   Timeline<uint64_t> table_revision;
   std::vector<Instant> handover_times;
   Instant last_reboot_time = kLongAgo;
-  /// Its reboots and changes of the worker count, which lose each inbound path's last frame.
+  /// Its reboots, which lose each inbound path's last frame.
   std::vector<Instant> crash_log_loss_times;
 };
 

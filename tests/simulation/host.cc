@@ -1,6 +1,7 @@
 #include "tests/simulation/host.h"
 
 #include "datapath/crash_log.h"
+#include "datapath/inbound_snapshots.h"
 #include "protocol/paths.pb.h"
 #include "protocol/safeguard.h"
 #include "protocol/stage.h"
@@ -115,6 +116,8 @@ void Host::start_if_ready() {
   table_source_ = datapath::TableSource::kThisBoot;
   world_.history.crash_times[index_].push_back(world_.scheduler.now());
   world_.scheduler.trace("h{} is live", index_);
+  datapath::move_snapshots(*runtime_record_, sockets_.size(),
+                           [&](uint32_t worker) { return get_crash_log(worker); });
   workers_ = create_workers(build_formats_);
   for (const auto& worker : workers_) {
     if (state_->has_rejoined()) {
@@ -214,7 +217,6 @@ void Host::change_worker_count() {
     sockets_.pop_back();
   }
   world_.fleet.hosts[index_].worker_count = sockets_.size();
-  world_.history.hosts[index_].crash_log_loss_times.push_back(world_.scheduler.now());
   world_.scheduler.trace("h{} gets {} workers", index_, sockets_.size());
 }
 
