@@ -17,4 +17,4 @@ overlayd does not know which frames its kernel delivered, so sending them again 
 A fix needs the classifier to record each path's last frame before the take-over, and the sender to keep copies for an unmanaged host.
 
 **Test:** `simulation_open_adoption_delay`, an expected failure (seed 25 with `--faults filter`). Seed 368 with
-`--faults partition,black-hole,filter` shows it too.
+`--faults partition,black-hole,filter` shows it too, and so does default seed 8213485.

@@ -1,13 +1,18 @@
 # A brief outage loses its frames if they are over 4,095 of one path
 
-Status: open, with no attempt in code. Severity 2. Found by an independent model tester of the sequence numbers.
+Status: fixed, except for [an outage that ends before a reply is overdue](distant-outage-exceeds-window.md). Severity 2. Found by an independent model tester of the sequence numbers.
 
-**How it shows:** one flow of 60,000 frames/s loses all frames of an outage of 90 ms. At 30,000 frames/s and a round trip of 6 ms, an outage of 80 ms loses its last 500, because new frames arrive faster than the gap is filled.
-The end of a detour reorders frames for the same reason.
+**How it showed:** one flow of 60,000 frames/s lost all frames of an outage of 90 ms. At 30,000 frames/s and a round trip of 6 ms, an outage of 80 ms lost its last 500, because new frames arrived faster than the gap was filled.
 
-**Cause:** a number has 13 bits, so a distance over 4,095 counts as an earlier number. The sender pauses only after 110 ms of silence, however many frames are unacknowledged.
+**Cause:** a number has 13 bits, so a distance over 4,095 counts as an earlier number. The sender paused only after 110 ms of silence, however many frames were unacknowledged.
 
-**Left to try:** a send window of about 4,000 frames for each numbered path. Acknowledgements are requested at most every 20 ms, which would limit a path to 200,000 frames/s, and the
-window would also limit it to 4,000 frames in each round trip. It therefore needs faster acknowledgements, and measurements of its cost.
+**Fix:** a path with 3,071 unacknowledged frames pauses as soon as a reply is overdue, if the hold pool has room for four times their size. A path also pauses when its receiver requests 128 or more frames that are 2,048 behind the newest.
 
-**Test:** `tests/regression/core/brief-outage-exceeds-window.py`, an expected failure.
+**Not built:** a plain send window. It would limit a healthy path to 4,095 frames in each round trip, and drop the rest from the hold pool.
+
+**Failed attempt:** pausing after 10 ms, and all lanes of the peer. A light tenant then waited behind a flood whenever the receiver was briefly busy, which `SenderLimitsTest.TheBacklogOfAPauseLimitsNobody` showed.
+Without the check for room, a stream to a dead host displaced another pair's frames from a pool of 1 MiB.
+
+**Cost:** the flows that share such a path wait while its receiver is over 20 ms late, and then for the path's backlog.
+
+**Tests:** `RetransmissionTest.OutageOfMoreFramesThanTheWindowLosesNone`, `StreamThatOutrunsTheRetransmissionsLosesNoFrame` and `FullWindowDelaysNoFrameOfADistantPair`, and `tests/regression/core/brief-outage-exceeds-window.py`.

@@ -25,9 +25,9 @@ A frame that exceeds a fallen MTU is sent once more. In three alternating runs o
 - After a receiver's reboot, one copy of unknown fate made the sender refuse the whole gap. It now gives up only the copies from before it learned of the reboot.
 - One frame that was lost twice changed the digest, and cost the rest of a gap of over 128 frames. A confirmed gap now needs no digest.
 
-**Still open:** 15 of 4,000 seeds fail with `--require-resend`. A receiver that reboots or changes its workers around the outage cannot say which unacknowledged frames it had
+**Still open:** 15 of 4,000 seeds fail with `--require-resend`. A receiver that reboots around the outage cannot say which unacknowledged frames it had
 delivered, and sending them again would repeat some. A second fault can keep a request unanswered for 500 ms. `--check-resend` excuses only these two cases.
-After [six further fixes](partition-loses-frames-with-copies.md), it fails 1 of 3,000 seeds with only partitions and stage changes (386, a refused request, not traced), and none of 4,000 with only dead paths and stage changes.
+After [six further fixes](partition-loses-frames-with-copies.md), it fails 1 of 3,000 seeds with only partitions and stage changes (386, [since fixed](unacknowledged-copies-outdate-digest.md)), and none of 4,000 with only dead paths and stage changes.
 It is therefore not the default. The lab still excuses every frame that one of its rules drops.
 
 **Tests:** `RetransmissionTest`, `tests/regression/record/k27-brief-outage-loss.py`. `simulation_outages` uses `--check-resend`, and `simulation_open_outage_loss` is an expected failure.

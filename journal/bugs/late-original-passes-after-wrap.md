@@ -1,11 +1,13 @@
 # A late original arrives too if its number has become the next expected one
 
-Status: open, with no attempt in code. Severity 2. Found by an independent model tester of the sequence numbers.
+Status: fixed. Severity 2. Found by an independent model tester of the sequence numbers.
 
-**How it shows:** frames that a detour delays are retransmitted. If the path has carried a multiple of 8,191 frames when the originals arrive, those are delivered as well.
+**How it showed:** frames that a detour delays are retransmitted. If the path had carried a multiple of 8,191 frames when the originals arrived, those were delivered as well.
 
-**Cause:** `ReorderBuffer::admit_frame` looks for a retransmitted copy only if the number is unexpected.
+**Cause:** `ReorderBuffer::admit_frame` looked for a retransmitted copy only if the number was unexpected.
 
-**Left to try:** a bitmap of each path's retransmitted numbers. A new frame with the same number and contents would be discarded and requested, which sets its bit again, so a stream of equal frames needs a further rule.
+**Fix:** a bitmap of the retransmitted numbers sends those frames through the lookup too. A frame that equals its path's last one is accepted, because a stream of equal frames would otherwise be retransmitted at every wrap.
 
-**Test:** `tests/regression/core/late-original-passes-after-wrap.py`, an expected failure.
+**Cost:** one bit test for each frame. A new frame with the number and contents of a retransmitted one is discarded and requested, unless it equals its predecessor.
+
+**Tests:** `RetransmissionTest.LateOriginalWithTheExpectedNumberIsDiscarded` and `EqualFrameWithTheNumberOfARetransmittedOneIsAccepted`, and `tests/regression/core/late-original-passes-after-wrap.py`.

@@ -211,7 +211,9 @@ void Peer::reset_heartbeat_countdown() {
 
 void Peer::on_heartbeat_due(wire::Format format) {
   reset_heartbeat_countdown();
-  if (session_.request_heartbeat(format, context_.now)) {
+  if (session_.request_heartbeat(format, context_.now) ||
+      (may_pause_ && session_.is_silent(protocol::kFullWindowTimeout, context_.now) &&
+       resend_log_.get_full_window_paths() != 0)) {
     schedule_now();
   }
 }
@@ -445,7 +447,8 @@ protocol::LaneDemand Peer::get_lane_demand() const {
           .flushed_formats = flushed_formats_,
           .is_moving = context_.now - flush_polled_at_ < protocol::kMaxFlushRetryInterval,
           .may_hold = !backlog_.is_nearly_full(),
-          .may_pause = may_pause_};
+          .may_pause = may_pause_,
+          .full_window_paths = resend_log_.get_full_window_paths()};
 }
 
 void Peer::select_paths() {

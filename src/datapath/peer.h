@@ -7,6 +7,7 @@
 #include "datapath/backlog.h"
 #include "datapath/inbound_snapshots.h"
 #include "datapath/large_frames.h"
+#include "datapath/rate_limiter.h"
 #include "datapath/resend_log.h"
 #include "datapath/transmitter.h"
 #include "protocol/inbound_aliases.h"
@@ -151,7 +152,11 @@ class alignas(64) Peer final : private protocol::RequestSink {
   }
 
   /// Returns false unless the receiver has exactly the frames before those of `request`.
-  bool retransmit_frames(const paths::Retransmission& request);
+  /// Each segment takes one unit of `segment_budget`.
+  bool retransmit_frames(const paths::Retransmission& request, RateLimiter& segment_budget);
+  /// The gap at `first_number` may take several requests. Pauses the lanes of `path` before their
+  /// frames are too far ahead of it for the receiver to hold them.
+  void on_long_gap(protocol::PathId path, uint16_t first_number);
 
   void on_batch_sent();
   void on_agent_message(const wire::ControlMessage& message);

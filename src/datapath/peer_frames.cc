@@ -18,6 +18,8 @@ constexpr size_t kMaxQuoteSize = 1000;
 constexpr int kMaxMeasurementRoundCount = 16;
 /// With the message around it, a segment fits protocol::kMinPathMtu.
 constexpr size_t kSegmentSize = 400;
+/// Half of a receiver's window. The other half is for the frames until its next request.
+constexpr uint16_t kMaxLongGapDistance = wire::kMaxSequenceNumber / 4;
 /// RFC 1191 section 6.3.
 constexpr protocol::Duration kReportedMtuLifetime = std::chrono::minutes(10);
 
@@ -288,6 +290,9 @@ void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::S
 std::optional<protocol::MissingFrame> Peer::resend_overtaken_frames(
     protocol::PathId id, const paths::LastFrame& last_frame, Time marker_time) {
   protocol::Path& path = lanes_.edit_path(id);
+  if (marker_time > path.get_last_sent()) {
+    resend_log_.on_final_report(last_frame);
+  }
   std::optional<protocol::MissingFrame> missing_frame;
   const size_t max_size = resend_frames(id, [&](const ResendLog::LossHandler& on_loss) {
     missing_frame =
@@ -339,7 +344,7 @@ size_t Peer::resend_frames(protocol::PathId path,
   return max_size;
 }
 
-bool Peer::retransmit_frames(const paths::Retransmission& request) {
+bool Peer::retransmit_frames(const paths::Retransmission& request, RateLimiter& segment_budget) {
   const protocol::PathId path = request.path();
   const wire::Format format = protocol::get_format(path);
   if (get_next_number(path) == wire::kNoSequenceNumber) {
@@ -389,18 +394,30 @@ bool Peer::retransmit_frames(const paths::Retransmission& request) {
       lanes_.edit_path(path).get_mtu().start_check();
       schedule_now();
     }
-    if (may_exceed_mtu || !session_.can_send(format, context_.now)) {
-      send_segments(path, *header, bytes, field);
-    } else {
+    // The whole packet is far less likely to be dropped at random than one of its segments.
+    const bool has_lease = session_.can_send(format, context_.now);
+    if (has_lease) {
       transmitter_.add_frame(address_, protocol::get_port_index(path), format, *header,
                              ValidatedFrame::from_bytes(bytes), wire::classify_flow(bytes).ecn,
                              /*is_unleased=*/false, field);
+      transmitter_.flush_if_full();
+    }
+    const size_t segment_count = (header->size + bytes.size() + kSegmentSize - 1) / kSegmentSize;
+    if (!has_lease ||
+        (may_exceed_mtu && segment_budget.try_consume(segment_count, context_.now, {}))) {
+      send_segments(path, *header, bytes, field);
     }
     transmitter_.free_after_flush(frame);
-    transmitter_.flush_if_full();
   }
   large_frames_.on_retransmission(path, large_frame_hashes);
   return true;
+}
+
+void Peer::on_long_gap(protocol::PathId path, uint16_t first_number) {
+  if (wire::get_sequence_distance(first_number, get_next_number(path)) > kMaxLongGapDistance) {
+    lanes_.edit_path(path).on_loss_reported();
+    schedule_now();
+  }
 }
 
 void Peer::send_segments(protocol::PathId path, const PrebuiltHeader& header, wire::Bytes frame,
@@ -412,11 +429,12 @@ void Peer::send_segments(protocol::PathId path, const PrebuiltHeader& header, wi
   segment.set_packet_size(payload.size());
   segment.set_header_size(header.size);
   segment.set_ecn(wire::classify_flow(frame).ecn);
-  segment.set_hash(wire::identify_frame(frame).hash);
+  segment.set_hash(wire::identify_frame(payload).hash);
   for (size_t offset = 0; offset < payload.size(); offset += kSegmentSize) {
     segment.set_offset(offset);
     segment.set_data(&payload[offset], std::min(kSegmentSize, payload.size() - offset));
     wire::ControlMessage message = {.type = protocol::kRetransmissionSegment};
+    message.nonce = sequence_field;
     protocol::set_payload(message, segment);
     transmitter_.add_control_message(address_, protocol::get_port_index(path),
                                      protocol::get_format(path), std::move(message));

@@ -20,8 +20,16 @@ constexpr uint32_t kMaxFurtherFrameCount = 896;
 /// Retransmissions must not sustain the congestion that has caused a loss.
 constexpr double kRetransmissionRate = 16384;
 constexpr double kRetransmissionBurstSize = 32768;
+/// Segments are signed, so a burst of them delays the worker's other frames by tens of
+/// milliseconds.
+constexpr double kSegmentRate = 4096;
+constexpr double kSegmentBurstSize = 4096;
 /// A lost answer is repeated after this long at the latest, which is well within kMinGapTimeout.
 constexpr Duration kMaxAnswerInterval = 150ms;
+/// From this round trip on, a further loss in a gap could time out if its request had to follow the
+/// answer for the first. The losses within kFurtherRequestDelay share one request.
+constexpr Duration kMinDistantRoundTrip = 100ms;
+constexpr Duration kFurtherRequestDelay = 10ms;
 /// A timer that is this late shows that the worker was paused. It then reads its uplink's backlog
 /// within kBacklogReadTime.
 constexpr Duration kMinPauseDuration = 100ms;
@@ -66,6 +74,7 @@ ReorderBuffer::ReorderBuffer(Context& context, Transmitter& transmitter, Uplink&
       handle_packets_(std::move(handle_packets)),
       overflow_count_(uplink.get_overflow_count()) {
   budget_.set_rate(kRetransmissionRate, kRetransmissionBurstSize);
+  segment_budget_.set_rate(kSegmentRate, kSegmentBurstSize);
 }
 
 bool ReorderBuffer::admit_unexpected_frame(Peer& peer, const InboundPacket& packet,
@@ -78,6 +87,13 @@ bool ReorderBuffer::admit_unexpected_frame(Peer& peer, const InboundPacket& pack
   held.set_is_retransmission(field != number);
   const FrameKey frame_key = {key, number, held.hash()};
   if (!held.is_retransmission()) {
+    prune_retransmissions();
+    // In a stream of equal frames, a late original can stand in for the new frame with its number.
+    // That one then has an unexpected number, and is discarded instead.
+    if (number == get_next_number(peer, key) && !gaps_.contains(key) &&
+        held.hash() == get_worker(peer, key).paths.get_last_frame(get_path(key)).hash) {
+      return admit_packet(peer, packet, std::move(held));
+    }
     if (const auto entry = retransmitted_frames_.extract(frame_key);
         entry && context_.now - entry.mapped() < kMaxHoldTime) {
       ++context_.counters[kDuplicates];
@@ -92,7 +108,7 @@ bool ReorderBuffer::admit_unexpected_frame(Peer& peer, const InboundPacket& pack
     const uint32_t index = 2 * (gap->second.next_position + distance) + 1;
     if (index < packets.rbegin()->first && !packets.contains(index) &&
         may_hold(peer, key, distance)) {
-      retransmitted_frames_[frame_key] = context_.now;
+      record_retransmission(frame_key, context_.now);
       return admit_packet(peer, packet, std::move(held));
     }
   }
@@ -117,6 +133,24 @@ bool ReorderBuffer::admit_marker(Peer& peer, const InboundPacket& packet,
   return is_releasing_ || admit_packet(peer, packet, std::move(held));
 }
 
+void ReorderBuffer::record_retransmission(const FrameKey& frame_key, Time received_at) {
+  retransmitted_frames_[frame_key] = received_at;
+  retransmitted_numbers_.set(std::get<1>(frame_key) & wire::kMaxSequenceNumber);
+}
+
+void ReorderBuffer::prune_retransmissions() {
+  if (context_.now - pruned_at_ <= protocol::kMaxPacketLifetime) {
+    return;
+  }
+  pruned_at_ = context_.now;
+  absl::erase_if(retransmitted_frames_,
+                 [&](const auto& entry) { return context_.now - entry.second > kMaxHoldTime; });
+  retransmitted_numbers_.reset();
+  for (const auto& [frame_key, received_at] : retransmitted_frames_) {
+    retransmitted_numbers_.set(std::get<1>(frame_key) & wire::kMaxSequenceNumber);
+  }
+}
+
 void ReorderBuffer::check_overflow() {
   const uint64_t overflow_count = uplink_.get_overflow_count();
   if (std::exchange(overflow_count_, overflow_count) != overflow_count) {
@@ -132,11 +166,7 @@ bool ReorderBuffer::may_hold(Peer& peer, const PathKey& key, uint16_t distance) 
       now - worker.overloaded_at < kOverloadDuration) {
     return false;
   }
-  if (now - pruned_at_ > protocol::kMaxPacketLifetime) {
-    pruned_at_ = now;
-    absl::erase_if(retransmitted_frames_,
-                   [&](const auto& entry) { return now - entry.second > kMaxHoldTime; });
-  }
+  prune_retransmissions();
   if (!gaps_.contains(key)) {
     check_overflow();
   }
@@ -194,6 +224,12 @@ bool ReorderBuffer::admit_packet(Peer& peer, const InboundPacket& packet, state:
   if (is_marker && !gap.packets.empty()) {
     // A restarted sender's numbers are unrelated, and its marker must not overtake.
     index = std::max(index, (gap.packets.rbegin()->first + 1) & ~1U);
+  }
+  if (!gap.packets.empty() && gap.further_request_at == protocol::kNever &&
+      index / 2 > (gap.packets.rbegin()->first + 1) / 2 &&
+      get_worker(peer, key).round_trip >= kMinDistantRoundTrip) {
+    gap.further_position = (gap.packets.rbegin()->first + 1) / 2;
+    gap.further_request_at = context_.now + kFurtherRequestDelay;
   }
   held_bytes_ += packet.payload.size();
   gap.packets.emplace(index, std::move(held));
@@ -254,11 +290,15 @@ void ReorderBuffer::on_lease_request(Peer& peer, const wire::ControlMessage& req
       digest_seed != worker.paths.get_digest_seed()) {
     return;
   }
-  // A new process has no copies of its predecessor's frames, and begins with the first number.
-  abandon_gaps(peer.get_address());
-  if (std::exchange(worker.answered_incarnation, request.incarnation) != 0) {
+  // A new process has no copies of its predecessor's frames, and begins with the first number. One
+  // that knows the seed is not new: its request is late or replayed, or follows such a request.
+  if (worker.answered_incarnation == 0) {
+    abandon_gaps(peer.get_address());
+  } else if (digest_seed != worker.paths.get_digest_seed()) {
+    abandon_gaps(peer.get_address());
     worker.next_numbers = protocol::kFirstSequenceNumbers;
   }
+  worker.answered_incarnation = request.incarnation;
   write_snapshot(context_, peer.get_address(), request.worker, worker);
 }
 
@@ -346,12 +386,16 @@ void ReorderBuffer::run_timers() {
     if (now >= gap.request_at) {
       send_request(*tables_.find_peer(std::get<0>(key)), key, gap);
     }
-    deadline_ = std::min(deadline_, gap.request_at);
+    if (now >= gap.further_request_at) {
+      send_further_request(*tables_.find_peer(std::get<0>(key)), key, gap);
+    }
+    deadline_ = std::min({deadline_, gap.request_at, gap.further_request_at});
   }
   next_request_at_ = deadline_;
 }
 
-void ReorderBuffer::send_request(Peer& peer, const PathKey& key, Gap& gap) {
+paths::Retransmission ReorderBuffer::make_request(Peer& peer, const PathKey& key, const Gap& gap,
+                                                  uint32_t position) {
   const protocol::InboundWorker& worker = get_worker(peer, key);
   paths::Retransmission request;
   request.set_path(get_path(key));
@@ -360,7 +404,6 @@ void ReorderBuffer::send_request(Peer& peer, const PathKey& key, Gap& gap) {
       std::min(worker.paths.get_idle_time(get_path(key), context_.now), 2 * kMaxHoldTime) / 1ms);
   request.set_first_number(get_next_number(peer, key));
   request.set_gap_id(protocol::write_time(gap.opened_at));
-  uint32_t position = gap.next_position;
   for (; position < gap.packets.rbegin()->first / 2 &&
          request.offsets_size() < kMaxRequestedFrameCount;
        ++position) {
@@ -389,11 +432,16 @@ void ReorderBuffer::send_request(Peer& peer, const PathKey& key, Gap& gap) {
     request.set_held_hash(first.hash());
     request.set_held_offset(index / 2 - gap.next_position);
   }
+  return request;
+}
+
+void ReorderBuffer::transmit_request(Peer& peer, const PathKey& key,
+                                     const paths::Retransmission& request, unsigned attempt) {
+  const protocol::InboundWorker& worker = get_worker(peer, key);
   wire::ControlMessage message = {.type = protocol::kRetransmissionRequest,
                                   .worker = get_worker_index(key)};
   protocol::set_payload(message, request);
   // The route of the peer's last request is tried first, then other ports in both formats.
-  const unsigned attempt = gap.request_count++;
   const wire::FormatSet formats =
       context_.policy.build_formats &
       (attempt == 0 ? wire::to_set(protocol::get_format(worker.reply_path)) : wire::kAllFormats);
@@ -403,9 +451,27 @@ void ReorderBuffer::send_request(Peer& peer, const PathKey& key, Gap& gap) {
           peer.get_address(), (worker.reply_path + attempt) % wire::kLaneCount, format, message);
     }
   }
+}
+
+void ReorderBuffer::send_request(Peer& peer, const PathKey& key, Gap& gap) {
+  const paths::Retransmission request = make_request(peer, key, gap, gap.next_position);
+  const unsigned attempt = gap.request_count++;
+  transmit_request(peer, key, request, attempt);
   gap.request_at = std::min(
       context_.now + peer.get_session().get_round_trip().get_timeout(attempt / 4, context_.now),
-      get_expiry(gap, worker));
+      get_expiry(gap, get_worker(peer, key)));
+}
+
+void ReorderBuffer::send_further_request(Peer& peer, const PathKey& key, Gap& gap) {
+  gap.further_request_at = protocol::kNever;
+  paths::Retransmission request =
+      make_request(peer, key, gap, std::max(gap.further_position, gap.next_position));
+  // This asks for no end message. One would skip the earlier frames if their answer is lost.
+  request.set_end_position(0);
+  request.set_further_count(0);
+  if (!request.offsets().empty()) {
+    transmit_request(peer, key, request, /*attempt=*/0);
+  }
 }
 
 void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {
@@ -416,13 +482,16 @@ void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {
   if (context_.now - answers_pruned_at_ > kMaxAnswerInterval) {
     answers_pruned_at_ = context_.now;
     absl::erase_if(answered_requests_,
-                   [&](const auto& entry) { return entry.second <= context_.now; });
+                   [&](const auto& entry) { return entry.second.expires_at <= context_.now; });
   }
   // The receiver repeats a request until its answer arrives.
-  const RequestKey key = {peer.get_address(), request.path(), request.gap_id(),
-                          request.first_number()};
+  const RequestKey key = {peer.get_address(), request.path(), request.gap_id()};
+  const bool is_further_request = request.end_position() == 0;
   if (const auto entry = answered_requests_.find(key);
-      entry != answered_requests_.end() && context_.now < entry->second) {
+      !is_further_request && entry != answered_requests_.end() &&
+      context_.now < entry->second.expires_at &&
+      wire::get_sequence_distance(entry->second.first_number, request.first_number()) <
+          entry->second.frame_count) {
     return;
   }
   const std::chrono::duration<double> round_trip = latest_round_trip;
@@ -436,9 +505,19 @@ void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {
   request.set_end_position(request.end_position() - unsent_count);
   request.set_is_overloaded(context_.is_uplink_stalled ||
                             !budget_.try_consume(request.offsets_size(), context_.now, {}));
-  request.set_is_refused(request.is_overloaded() || !peer.retransmit_frames(request));
+  request.set_is_refused(request.is_overloaded() ||
+                         !peer.retransmit_frames(request, segment_budget_));
+  if (is_further_request) {
+    return;
+  }
   if (!request.is_refused()) {
-    answered_requests_[key] = context_.now + std::min(latest_round_trip, kMaxAnswerInterval);
+    answered_requests_[key] = {
+        .expires_at = context_.now + std::min(latest_round_trip, kMaxAnswerInterval),
+        .first_number = request.first_number(),
+        .frame_count = request.offsets().empty() ? 1 : *request.offsets().rbegin() + 1};
+    if (request.offsets_size() >= kMaxRequestedFrameCount) {
+      peer.on_long_gap(request.path(), request.first_number());
+    }
   }
   request.clear_offsets();
   wire::ControlMessage end = {.type = protocol::kRetransmissionEnd};
@@ -447,7 +526,8 @@ void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {
                                    protocol::get_format(request.path()), std::move(end));
 }
 
-void ReorderBuffer::add_segment(Peer& peer, InboundPacket packet, const paths::Segment& segment) {
+void ReorderBuffer::add_segment(Peer& peer, InboundPacket packet, const paths::Segment& segment,
+                                uint64_t field) {
   const auto entry = gaps_.find(get_key(packet));
   if (entry == gaps_.end() || segment.header_size() < kMinTunnelHeaderSize ||
       segment.header_size() >= segment.packet_size() ||
@@ -455,7 +535,9 @@ void ReorderBuffer::add_segment(Peer& peer, InboundPacket packet, const paths::S
     return;
   }
   std::vector<uint8_t>& partial_payload = entry->second.partial_payload;
-  if (segment.offset() != partial_payload.size()) {
+  // After a loss, the segments so far can be those of another frame, and of another network.
+  if (segment.offset() != partial_payload.size() || partial_payload.size() < kMinTunnelHeaderSize ||
+      wire::load_sequence_field(partial_payload.data()) != field) {
     partial_payload.clear();
     if (segment.offset() != 0) {
       return;
@@ -469,9 +551,8 @@ void ReorderBuffer::add_segment(Peer& peer, InboundPacket packet, const paths::S
   packet.payload = payload;
   packet.ecn = segment.ecn();
   const wire::Bytes frame = packet.payload.subspan(segment.header_size());
-  const uint16_t field = wire::load_sequence_field(payload.data());
-  // After a loss, the segments can be those of two frames.
-  if (wire::identify_frame(frame).hash == segment.hash() &&
+  if (wire::identify_frame(payload).hash == segment.hash() &&
+      wire::load_sequence_field(payload.data()) == field &&
       (field & wire::kRetransmissionFlag) != 0) {
     admit_unexpected_frame(peer, packet, frame, field);
   }
@@ -480,7 +561,7 @@ void ReorderBuffer::add_segment(Peer& peer, InboundPacket packet, const paths::S
 void ReorderBuffer::on_message(Peer& peer, const InboundPacket& packet,
                                const wire::ControlMessage& message) {
   if (message.type == protocol::kRetransmissionSegment) {
-    add_segment(peer, packet, protocol::parse_payload<paths::Segment>(message));
+    add_segment(peer, packet, protocol::parse_payload<paths::Segment>(message), message.nonce);
     return;
   }
   auto payload = protocol::parse_payload<paths::Retransmission>(message);
@@ -560,14 +641,14 @@ void ReorderBuffer::restore(const state::Engine& saved) {
   for (const state::RetransmittedFrame& frame : saved.retransmitted_frames()) {
     const PathKey key = {frame.source(), frame.source_port(),
                          protocol::read_format(frame.format())};
-    retransmitted_frames_[{key, frame.number(), frame.hash()}] = context_.now;
+    record_retransmission({key, frame.number(), frame.hash()}, context_.now);
   }
 }
 
 void ReorderBuffer::restore_retransmission(const CrashLog::Retransmission& frame) {
   if (frame.format < wire::kFormatCount) {
     const PathKey key = {frame.peer, frame.source_port, protocol::read_format(frame.format)};
-    retransmitted_frames_[{key, frame.number, frame.hash}] = frame.received_at;
+    record_retransmission({key, frame.number, frame.hash}, frame.received_at);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bitset>
 #include <functional>
 #include <map>
 
@@ -45,7 +46,8 @@ class ReorderBuffer final : public MessageHandler {
       return true;
     }
     uint16_t& next_number = get_next_number(*peer, get_key(packet));
-    if (field == next_number && (gaps_.empty() || !gaps_.contains(get_key(packet)))) [[likely]] {
+    if (field == next_number && !retransmitted_numbers_[next_number] &&
+        (gaps_.empty() || !gaps_.contains(get_key(packet)))) [[likely]] {
       next_number = wire::advance_sequence_number(next_number);
       return true;
     }
@@ -83,8 +85,15 @@ class ReorderBuffer final : public MessageHandler {
   using PathKey = std::tuple<wire::Ipv4Address, uint16_t, wire::Format>;
   /// Adds the frame's sequence number and hash.
   using FrameKey = std::tuple<PathKey, uint16_t, uint32_t>;
-  /// A peer's address, and the path, `gap_id` and `first_number` of its request.
-  using RequestKey = std::tuple<wire::Ipv4Address, uint32_t, int64_t, uint32_t>;
+  /// A peer's address, and the path and `gap_id` of its request.
+  using RequestKey = std::tuple<wire::Ipv4Address, uint32_t, int64_t>;
+
+  /// Until `expires_at`, a request that begins within these frames is ignored.
+  struct Answer {
+    protocol::Time expires_at;
+    uint32_t first_number;
+    uint32_t frame_count;
+  };
 
   /// Positions count a path's frames since its gap opened, and do not wrap.
   struct Gap {
@@ -100,6 +109,9 @@ class ReorderBuffer final : public MessageHandler {
     std::vector<uint8_t> partial_payload = {};
     protocol::Time last_arrival = protocol::kDistantPast;
     protocol::Time request_at = protocol::kDistantPast;
+    /// When to request the frames from `further_position` on, which were lost in the open gap.
+    protocol::Time further_request_at = protocol::kNever;
+    uint32_t further_position = 0;
     unsigned request_count = 0;
     bool is_confirmed = false;
   };
@@ -127,6 +139,8 @@ class ReorderBuffer final : public MessageHandler {
   /// False if waiting is of no use, or would add to an overload. The packet is `distance` numbers
   /// ahead of the next one.
   bool may_hold(Peer& peer, const PathKey& key, uint16_t distance);
+  void record_retransmission(const FrameKey& frame_key, protocol::Time received_at);
+  void prune_retransmissions();
   /// Updates `overflowed_at_`. It can take a system call.
   void check_overflow();
   /// Moves the packets that no longer wait for a frame to `released_packets_`.
@@ -135,10 +149,17 @@ class ReorderBuffer final : public MessageHandler {
   /// When a gap that has packets is skipped.
   protocol::Time get_expiry(const Gap& gap, const protocol::InboundWorker& worker) const;
   void release_packets();
+  /// Lists the missing frames from `position` on.
+  paths::Retransmission make_request(Peer& peer, const PathKey& key, const Gap& gap,
+                                     uint32_t position);
+  void transmit_request(Peer& peer, const PathKey& key, const paths::Retransmission& request,
+                        unsigned attempt);
   void send_request(Peer& peer, const PathKey& key, Gap& gap);
+  void send_further_request(Peer& peer, const PathKey& key, Gap& gap);
   void answer_request(Peer& peer, paths::Retransmission request);
   /// `packet` has carried the segment. The last one of a frame puts that frame into its gap.
-  void add_segment(Peer& peer, InboundPacket packet, const paths::Segment& segment);
+  /// `field` is the frame's sequence field, which each message has as its nonce.
+  void add_segment(Peer& peer, InboundPacket packet, const paths::Segment& segment, uint64_t field);
 
   Context& context_;
   Transmitter& transmitter_;
@@ -157,14 +178,17 @@ class ReorderBuffer final : public MessageHandler {
   protocol::Time resumed_at_ = protocol::kDistantPast;
   /// When each retransmitted frame arrived. Its original may only be late, and is then discarded.
   absl::flat_hash_map<FrameKey, protocol::Time> retransmitted_frames_;
+  /// Contains their numbers, which may be the expected ones again when the originals arrive.
+  std::bitset<wire::kMaxSequenceNumber + 1> retransmitted_numbers_;
   protocol::Time pruned_at_ = protocol::kDistantPast;
   uint64_t overflow_count_;
   protocol::Time overflowed_at_ = protocol::kDistantPast;
-  /// Until when a copy of each request is ignored.
-  absl::flat_hash_map<RequestKey, protocol::Time> answered_requests_;
+  absl::flat_hash_map<RequestKey, Answer> answered_requests_;
   protocol::Time answers_pruned_at_ = protocol::kDistantPast;
   /// The frames that this worker retransmits.
   RateLimiter budget_;
+  /// The segments that it sends beside whole packets.
+  RateLimiter segment_budget_;
 };
 
 }  // namespace overlay::datapath

@@ -15,6 +15,11 @@ using protocol::to_path_set;
 
 /// The limit for a peer that acknowledges nothing, and for the copies that a handover passes on.
 constexpr size_t kSmallCapacityBytes = size_t{4} << 20;
+/// Three quarters of the longest gap that sequence numbers can show. The rest is for the frames
+/// that follow until the lanes pause.
+constexpr uint32_t kWindowFrameCount = wire::kMaxSequenceNumber * 3 / 8;
+/// A path that fills its window in 30 ms sends this many in protocol::kPathTimeout.
+constexpr size_t kPausedWindowCount = 4;
 
 bool is_same_frame(wire::FrameIdentity identity, const paths::LastFrame& last_frame) {
   return last_frame.fingerprint() > wire::kNoFrameFingerprint &&
@@ -64,6 +69,19 @@ SentQueue& ResendLog::get_queue(PathId path) {
     queue = {.uncopied_until = context_.now};
   }
   return queue;
+}
+
+PathSet ResendLog::get_full_window_paths() const {
+  PathSet paths = 0;
+  for (size_t path = 0; path < queues_.size(); ++path) {
+    const SentQueue* queue = queues_[path].get();
+    // A pause that the hold pool cannot sustain would only displace other frames.
+    if (queue != nullptr && queue->frame_count >= kWindowFrameCount &&
+        !context_.hold_pool.is_nearly_full({}, kPausedWindowCount * queue->byte_count)) {
+      paths |= to_path_set(path);
+    }
+  }
+  return paths;
 }
 
 void ResendLog::add_frame(PathId path, uint8_t lane,
@@ -179,6 +197,7 @@ bool ResendLog::discard_ambiguous_frames(SentQueue& queue, uint32_t digest) {
     }
     context_.sent_frames.free_frames(queue, first);
     queue.base_digest = digest;
+    queue.last_acknowledged = {};
   }
   return queue.base_digest == digest;
 }
@@ -265,6 +284,15 @@ void ResendLog::take_lost_frames(const paths::LastFrame& last_frame, Time last_d
   }
   take_frames(last_frame.path(), first_lost, drained_until, on_loss);
   queue.base_digest = last_frame.digest() != 0 ? std::optional(last_frame.digest()) : std::nullopt;
+}
+
+void ResendLog::on_final_report(const paths::LastFrame& last_frame) {
+  SentQueue& queue = get_queue(last_frame.path());
+  const bool is_base_uncertain =
+      queue.uncopied_until != protocol::kDistantPast || queue.last_acknowledged.hash == 0;
+  if (queue.head == nullptr && is_base_uncertain && last_frame.hash() != 0) {
+    set_base_frame(queue, last_frame);
+  }
 }
 
 std::optional<protocol::MissingFrame> ResendLog::take_overtaken_frames(

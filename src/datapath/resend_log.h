@@ -32,6 +32,8 @@ class ResendLog {
   bool has_frames(protocol::PathId path) const {
     return path < queues_.size() && queues_[path] && queues_[path]->head != nullptr;
   }
+  /// See protocol::LaneDemand.
+  protocol::PathSet get_full_window_paths() const;
 
   void add_frame(protocol::PathId path, uint8_t lane,
                  const std::shared_ptr<const Encapsulation>& encapsulation,
@@ -63,6 +65,10 @@ class ResendLog {
                                                               protocol::Time drained_until,
                                                               size_t path_mtu,
                                                               const LossHandler& on_loss);
+
+  /// `last_frame` is from a marker that followed all frames of its path. If their copies were freed
+  /// without an acknowledgement, only this report says what the next frame follows.
+  void on_final_report(const paths::LastFrame& last_frame);
 
   /// True if the marker of `marker_time` found no new frame on its path, although one without a
   /// receipt and over protocol::kMinPathMtu was sent between `start_time` and the marker.

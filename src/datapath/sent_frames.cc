@@ -61,6 +61,7 @@ void SentFrames::add_frame(SentQueue& queue,
   (queue.head == nullptr ? queue.head : queue.tail->next) = copy;
   queue.tail = copy;
   queue.byte_count += size;
+  ++queue.frame_count;
   used_bytes_ += size;
   if (used_bytes_ > kCapacityBytes) {
     shrink_largest_queue();
@@ -84,6 +85,7 @@ void SentFrames::free_frames(SentQueue& queue, const SentFrame* end) {
     SentFrame* copy = std::exchange(queue.head, queue.head->next);
     const size_t size = sizeof(SentFrame) + copy->size;
     queue.byte_count -= size;
+    --queue.frame_count;
     used_bytes_ -= size;
     copy->~SentFrame();
     memory_.deallocate(copy, size, alignof(SentFrame));

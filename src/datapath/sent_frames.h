@@ -44,6 +44,7 @@ struct SentQueue {
   /// acknowledged since. One that the path always drops must not be repeated for ever.
   uint32_t repeated_hash = 0;
   uint32_t byte_count = 0;
+  uint32_t frame_count = 0;
   /// Its position among the non-empty queues.
   uint32_t index = 0;
   /// A fence may discard the frames, so the copies must not be evicted.

@@ -32,7 +32,8 @@ LaneTable::LaneTable(LaneRecord& record, wire::Ipv4Address peer)
 }
 
 bool LaneTable::can_send(size_t lane, const PeerSession& session, Time now) const {
-  return earlier_epoch_.is_settled() && is_recorded_ && !is_paused_ && lanes_[lane].is_open() &&
+  return earlier_epoch_.is_settled() && is_recorded_ &&
+         !has_path(paused_paths_, lanes_[lane].get_path()) && lanes_[lane].is_open() &&
          session.can_send(get_format(lanes_[lane].get_path()), now) &&
          !get_lane_path(lane).is_blocked();
 }
@@ -293,9 +294,14 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
   collect_send_times();
   is_spread_ |= was_spread_ && now - record_.get_start_time() < kLeaseDuration;
   const bool may_pause = demand.may_pause && is_enabled(Safeguard::kLanePause);
-  is_paused_ = may_pause && !session.is_unleased() &&
-               session.get_monitor(session.get_target()).needs_reply() &&
-               (is_paused_ || session.is_silent(kPathTimeout, now));
+  if (!may_pause || session.is_unleased() ||
+      !session.get_monitor(session.get_target()).needs_reply()) {
+    paused_paths_ = 0;
+  } else if (session.is_silent(kPathTimeout, now)) {
+    paused_paths_ = kAllPaths;
+  } else if (!session.is_peer_overloaded() && session.is_silent(kFullWindowTimeout, now)) {
+    paused_paths_ |= demand.full_window_paths;
+  }
   Changes changes;
   visit_paths(paths_.get_used_paths(), [&](PathId path) {
     changes.has_path_failed |= edit_path(path).update_health(session, now);
@@ -555,7 +561,7 @@ void LaneTable::on_lease_reply(const wire::ControlMessage& reply, const paths::S
   if (request_time < session.get_newest_lease_reply()) {
     return;
   }
-  is_paused_ = false;
+  paused_paths_ = 0;
   if (!earlier_epoch_.is_recordable()) {
     earlier_epoch_.on_lease_reply(status, session, record_);
     inherit_paths(earlier_epoch_.get_paths(), record_.get_start_time());

@@ -14,6 +14,9 @@ using LaneSet = uint16_t;
 static_assert(wire::kLaneCount == 16);
 constexpr bool has_lane(LaneSet lanes, size_t lane) { return (lanes >> lane & 1U) != 0; }
 
+/// Above the scheduling delays of a busy receiver.
+inline constexpr Duration kFullWindowTimeout = std::chrono::milliseconds(20);
+
 /// What the frames toward a peer need from its lanes.
 struct LaneDemand {
   LaneSet holding_lanes = 0;
@@ -35,6 +38,9 @@ struct LaneDemand {
   /// Lanes may hold their frames while earlier ones are in doubt, because a marker's reply would
   /// have those sent again. A later frame that arrives first makes that impossible.
   bool may_pause = false;
+  /// Paths with nearly as many unacknowledged frames as their receiver can request. Their lanes
+  /// pause once a reply is overdue, but not before kFullWindowTimeout.
+  PathSet full_window_paths = 0;
 };
 
 /// Maps one worker's lanes toward a peer to paths. Every change of path is the same three steps:
@@ -70,8 +76,8 @@ class LaneTable {
   void set_spread(bool is_spread) { is_spread_ = is_spread; }
 
   bool can_send(size_t lane, const PeerSession& session, Time now) const;
-  /// True while all lanes hold their frames because the peer does not answer.
-  bool is_paused() const { return is_paused_; }
+  /// True while lanes hold their frames because the peer does not answer.
+  bool is_paused() const { return paused_paths_ != 0; }
   /// True if the lane's frames up to `time` are delivered or never will be.
   bool is_lane_flushed(size_t lane, const PeerSession& session, Time time);
   /// The same for all lanes that send in one of `formats`.
@@ -165,8 +171,8 @@ class LaneTable {
   Time fence_requested_at_ = kDistantPast;
   RequestTimer fence_timer_;
   wire::Cookie fence_cookie_;
+  PathSet paused_paths_ = 0;
   bool is_spread_ = false;
-  bool is_paused_ = false;
   /// The previous process had spread the lanes, so they stay so until the rate is known.
   bool was_spread_ = false;
   bool is_loaded_ = false;

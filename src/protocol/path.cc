@@ -54,7 +54,7 @@ void Path::on_idle_report(Duration idle_time, Time request_time, const PeerSessi
 void Path::on_last_frame_mismatch(Time request_time, const PeerSession& session, Time now) {
   if (has_own_frames_ && last_sent_ < request_time && !is_drained(session) &&
       now - last_sent_ <= kMaxSuspectAge) {
-    is_suspect_ = is_loss_reported_ = true;
+    on_loss_reported();
   }
 }
 

@@ -125,6 +125,7 @@ class Path {
   /// The same reply names another frame than the last one sent. That shows a loss which the idle
   /// time hides, because it closely followed a delivery.
   void on_last_frame_mismatch(Time request_time, const PeerSession& session, Time now);
+  void on_loss_reported() { is_suspect_ = is_loss_reported_ = true; }
   /// Returns true if the path has just become silent with frames missing.
   bool update_health(const PeerSession& session, Time now);
   /// Sends the markers and probes that are due and returns the next deadline.

@@ -64,6 +64,57 @@ TEST_P(RetransmissionTest, GapOfSeveralRequestsIsFilledWhileTheNumbersWrap) {
   expect_all_delivered();
 }
 
+TEST_P(RetransmissionTest, OutageOfMoreFramesThanTheWindowLosesNone) {
+  send_stream(100ms, 16us);
+  send_into_outage(90ms, 16us);
+  send_stream(100ms, 16us);
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, StreamThatOutrunsTheRetransmissionsLosesNoFrame) {
+  forward_link.delays = return_link.delays = {3ms, 3ms};
+  send_stream(100ms, 25us);
+  send_into_outage(60ms, 25us);
+  send_stream(200ms, 25us);
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, FullWindowDelaysNoFrameOfADistantPair) {
+  forward_link.delays = return_link.delays = {40ms, 40ms};
+  send_stream(5s, 2ms);
+  // The lanes spread over the paths.
+  send_stream(1500ms, 16us);
+  fleet.advance(200ms);
+  const uint64_t held_count = fleet.get_counter(0, Counter::kHeld);
+  send_stream(300ms, 16us);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kHeld), held_count);
+  expect_all_delivered();
+}
+
+TEST_P(RetransmissionTest, LateOriginalWithTheExpectedNumberIsDiscarded) {
+  // The lane reaches its final path.
+  send_stream(500ms, 100us);
+  forward_link.delays = {1500ms, 1500ms};
+  send_stream(2ms, 100us);
+  forward_link.delays = {2ms, 2ms};
+  forward_link.last_arrivals = {};
+  send_stream((wire::kMaxSequenceNumber - 20) * 100us, 100us);
+  expect_all_delivered();
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDuplicates), 20);
+}
+
+TEST_P(RetransmissionTest, EqualFrameWithTheNumberOfARetransmittedOneIsAccepted) {
+  send_stream(500ms, 100us);
+  for (int index = 0; index < 2 * wire::kMaxSequenceNumber; ++index) {
+    set_partitioned(index < 20);
+    sent_frames.push_back(sender.make_frame(receiver.mac));
+    fleet.send_frame(sender, sent_frames.back());
+    fleet.advance(100us);
+  }
+  expect_all_delivered();
+  EXPECT_EQ(fleet.get_counter(0, Counter::kResent), 20);
+}
+
 TEST_P(RetransmissionTest, EqualFramesArriveExactlyOnce) {
   for (int index = 0; index < 300; ++index) {
     set_partitioned(index % 100 < 10);
@@ -201,6 +252,42 @@ TEST_P(RetransmissionTest, SegmentsOfTwoPacketsAreNotCombined) {
   EXPECT_EQ(segment_count, 8);
 }
 
+TEST_P(RetransmissionTest, SegmentsOfFramesWithAnEqualBeginningAreNotCombined) {
+  const Ipv4Fields fields = {.fragment_field = 0};
+  send_frame(1400, fields);
+  fleet.advance(1s);
+  forward_link.mtu = 1300;
+  // The first segment has the tunnel header, with the network of the first frame.
+  int segment_count = 0;
+  forward_link.filter = [&](const Datagram& datagram) {
+    segment_count += datagram.is_message(protocol::kRetransmissionSegment) ? 1 : 0;
+    return !datagram.is_message(protocol::kRetransmissionSegment) || segment_count < 2 ||
+           segment_count > 5;
+  };
+  for (const uint8_t last_byte : {1, 2}) {
+    Buffer frame = sender.make_frame(receiver.mac, 1400, 1, fields);
+    frame.back() = last_byte;
+    fleet.send_frame(sender, frame);
+  }
+  send_frame(100, fields);
+  expect_all_delivered();
+  EXPECT_EQ(segment_count, 8);
+}
+
+TEST_P(RetransmissionTest, PacketWithoutDfIsRepeatedWholeToo) {
+  const Ipv4Fields fields = {.fragment_field = 0};
+  send_frame(1400, fields);
+  fleet.advance(1s);
+  forward_link.filter = [](const Datagram& datagram) {
+    return !datagram.is_message(protocol::kRetransmissionSegment);
+  };
+  set_partitioned(true);
+  send_frame(1400, fields);
+  set_partitioned(false);
+  send_frame(100, fields);
+  expect_all_delivered();
+}
+
 TEST_P(RetransmissionTest, FrameThatAnMtuDipDropsAgainAfterTheReceiversCrashGetsAnEvent) {
   send_stream(100ms, 2ms, 1400);
   fleet.advance(1s);
@@ -279,6 +366,40 @@ TEST_P(RetransmissionTest, RepeatedRequestIsAnsweredOnceInARoundTrip) {
   expect_all_delivered();
   ASSERT_GT(find_messages(protocol::kRetransmissionRequest).size(), 5);
   EXPECT_EQ(fleet.get_counter(0, Counter::kResent), 10);
+}
+
+TEST_P(RetransmissionTest, SecondDropInAGapIsRequestedAtOnce) {
+  forward_link.delays = return_link.delays = {200ms, 200ms};
+  // The receiver measures the round trip too, and so repeats no request in it.
+  for (int count = 0; count < 80; ++count) {
+    fleet.send_frame(receiver, receiver.make_frame(sender.mac));
+    send_stream(100ms, 2ms);
+  }
+  for (const int distance : {10, 50, 100}) {
+    int original_count = 0;
+    forward_link.filter = [&](const Datagram& datagram) {
+      return !datagram.is_tenant_frame() || original_count > distance ||
+             original_count++ % distance != 0;
+    };
+    send_stream(2s, 2ms);
+    expect_all_delivered();
+  }
+}
+
+TEST_P(RetransmissionTest, ReplayedRequestOfTheSendersLastProcessKeepsTheNumbers) {
+  const Datagram request =
+      find_datagrams([](const Datagram& datagram) {
+        return datagram.source == 0 && datagram.is_message(MessageType::kLeaseRequest);
+      }).back();
+  fleet.advance(10ms);
+  fleet.restart_host(0);
+  fleet.set_stage(0, GetParam());
+  send_stream(500ms, 2ms);
+  fleet.inject_datagram(request);
+  fleet.advance(5ms);
+  send_into_outage(10ms);
+  send_stream(100ms, 2ms);
+  expect_all_delivered();
 }
 
 TEST_P(RetransmissionTest, PausedReceiverReadsTheAnswerBeforeItSkipsAGap) {

@@ -4,46 +4,12 @@
 h1 sends 10,000 frames/s to h2 at a round trip of 200 ms, and the underlay drops every tenth
 original but no retransmission. Another tenant's path from h1 to h3 drops every hundredth original.
 With --control, h2's guest also sends a few frames to h1, so that h2 knows the round trip."""
-import fcntl
-import os
-import queue
-import struct
-import threading
 import time
-from pathlib import Path
 
-from fleet import Stream, run_command, run_test
+from fleet import Stream, run_test
+from reply_delay import ORIGINAL_MATCH, delay_replies
 
 REPLY_DELAY = 0.2
-TUNSETIFF = 0x400454CA
-IFF_TUN_NO_PI = 0x1001
-# A tenant packet in Geneve, without the flag of a retransmission.
-ORIGINAL_MATCH = "udp dport 6081 @th,96,24 != 0xffffff @th,74,1 0"
-
-
-def delay_replies():
-    """Delays the packets from h2 to h1 by REPLY_DELAY."""
-    descriptor = os.open("/dev/net/tun", os.O_RDWR)
-    fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", b"delay", IFF_TUN_NO_PI))
-    run_command("ip link set delay mtu 1600 txqueuelen 20000 up")
-    run_command("ip route add default dev delay table 5")
-    run_command("ip rule add iif r2 to 10.77.1.2 table 5")
-    for device in ("all", "delay"):
-        Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
-    packets = queue.SimpleQueue()
-
-    def read_packets():
-        while True:
-            packets.put((os.read(descriptor, 2048), time.monotonic() + REPLY_DELAY))
-
-    def write_packets():
-        while True:
-            packet, due_time = packets.get()
-            time.sleep(max(0, due_time - time.monotonic()))
-            os.write(descriptor, packet)
-
-    for target in (read_packets, write_packets):
-        threading.Thread(target=target, daemon=True).start()
 
 
 def test_budget(fleet, is_control):
@@ -51,7 +17,7 @@ def test_budget(fleet, is_control):
     source, destination = fleet.add_vm(hosts[0]), fleet.add_vm(hosts[1])
     other_vms = fleet.add_vm(hosts[0], "other"), fleet.add_vm(hosts[2], "other")
     fleet.start_fleet("switched")
-    delay_replies()
+    delay_replies(REPLY_DELAY)
     streams = [
         Stream(source, destination, rate=10000, flow_count=32, burst_size=20),
         Stream(*other_vms, rate=1000, flow_count=1, burst_size=5),

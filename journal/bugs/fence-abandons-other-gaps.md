@@ -1,0 +1,11 @@
+# The fence of one path loses the frames of another path's gap
+
+Status: fixed. Severity 2. Found by an independent model tester of the sequence numbers.
+
+**How it showed:** with 2% of the originals dropped at a round trip of 100 ms, four dead ports cost the live paths 15 to 20 frames.
+
+**Cause:** a fence request made the receiver skip every gap of its sender, whichever paths it named.
+
+**Fix:** it [skips only the gaps of the named paths that are silent](partition-loses-frames-with-copies.md).
+
+**Tests:** `RetransmissionTest.FenceRequestKeepsTheGapOfAWorkingPath`, `tests/regression/core/fence-abandons-other-gaps.py`.

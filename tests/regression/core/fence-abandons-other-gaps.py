@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""The fence of one path must not lose the frames of another path's gap.
+
+The underlay drops every 50th original from h1 to h2 and no retransmission, at a round trip of
+100 ms. Four source ports die, one after the other. With --control, no port dies."""
+import time
+
+from fleet import Stream, run_test
+from reply_delay import ORIGINAL_MATCH, delay_replies
+
+REPLY_DELAY = 0.1
+DEAD_PORTS = (61441, 61445, 61449, 61453)
+
+
+def test_fence(fleet, is_control):
+    source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    fleet.start_fleet("switched")
+    delay_replies(REPLY_DELAY)
+    stream = Stream(source, destination, rate=2000, flow_count=64, burst_size=4)
+    time.sleep(3)
+    rules = [f"{ORIGINAL_MATCH} ip daddr {destination.host.address} numgen inc mod 50 0 drop"]
+    for port in DEAD_PORTS:
+        if not is_control:
+            rules.insert(0, f"ip daddr {destination.host.address} udp sport {port} drop")
+        fleet.set_underlay_rules(*rules)
+        time.sleep(2)
+    fleet.set_underlay_rules()
+    counts = stream.finish_stream()
+    fence_count = source.host.get_counters().get("fences", 0)
+    return counts["lost"] != 0, f"{counts}, and h1 fenced {fence_count} paths"
+
+
+run_test(test_fence)
