@@ -1,15 +1,17 @@
 # IPv4 without DF that is lost to a falling MTU and overtaken is not sent again
 
-Status: fixed where frames have sequence numbers. Severity 2. Found by an independent model tester of tenants and guests. The frame got only a too-big event.
+Status: open. Its fix was undone. Severity 2. Found by an independent model tester of tenants and guests. The frame got only a too-big event.
 
 **Cause:** the receiver waited behind the gap, but the sender repeated the frame unchanged, and it was lost again.
 
-**Fix:** a request names the largest packet that has arrived behind the gap. A larger frame that may be fragmented is retransmitted in control messages of under 576 bytes, from which the receiver
+**Attempt, undone:** a request names the largest packet that has arrived behind the gap. A larger frame that may be fragmented is retransmitted in control messages of under 576 bytes, from which the receiver
 restores the packet. It keeps its number, digest and receipt, which IP fragments would not, and needs no measurement first. The sender measures the path meanwhile, and fragments later frames.
 
 **Without sequence numbers, no fix keeps the order:** the sender learns of the loss a round trip later at best, when a smaller frame of the flow has already arrived. Toward 0.3.0, and
 toward an adopted host in VXLAN, such a frame still gets the event.
 
-**Cost:** a frame of 1,500 bytes takes four signed packets. That also applies after an outage if no frame as large follows the gap.
+**Why it was undone:** it [joined the frames of two networks](spliced-segments-cross-networks.md), [multiplied random loss](segments-multiply-random-loss.md) and [stalled a fast stream](segments-stall-falling-mtu.md).
+A stronger hash, a whole packet before the segments and a budget removed the first two and the loss of the third, but another tenant still waited twice as long.
+That wait has remained without the segments, so those three changes are worth another attempt.
 
-**Tests:** `RetransmissionTest.OvertakenPacketsWithoutDf…` and `SegmentsOfTwoPackets…`, `tests/regression/devices/falling-mtu-loses-fragmentable.py`.
+**Test:** `tests/regression/devices/falling-mtu-loses-fragmentable.py`, an expected failure.

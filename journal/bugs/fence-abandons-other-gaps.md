@@ -9,3 +9,5 @@ Status: fixed. Severity 2. Found by an independent model tester of the sequence 
 **Fix:** it [skips only the gaps of the named paths that are silent](partition-loses-frames-with-copies.md).
 
 **Tests:** `RetransmissionTest.FenceRequestKeepsTheGapOfAWorkingPath`, `tests/regression/core/fence-abandons-other-gaps.py`.
+
+**Not traced:** on a loaded machine, the script still lost 3 or 4 frames in 2 of 6 runs. A gap that is open on a path when its port dies would explain that, because its retransmissions are dropped too.

@@ -4,7 +4,7 @@ Status: fixed. Severity 2. Found by the simulation with `--check-resend`: 12 of 
 
 | Seeds | Cause | Fix | Test in `retransmission_test.cc` |
 |---|---|---|---|
-| 506, 1691, 2494, 3230 | The lease had expired or was being released, so the sender refused the request | It sends the frames as [segments](falling-mtu-loses-fragmentable.md), which need no lease | `GapIsFilledAfterTheLeaseHasExpired` |
+| 506, 1691, 2494, 3230 | The lease had expired or was being released, so the sender refused the request | It sends the frames as segments, which are control messages and need no lease | `GapIsFilledAfterTheLeaseHasExpired` |
 | 2476, 2819 | Any path fence request skipped all gaps of its sender, even if the fence was refused | It skips only those of the requested paths that have been silent for 55 ms, and is refused for the others | `FenceRequestKeepsTheGapOfAWorkingPath` |
 | 348, 1805, 1917 | After one resend that no reply acknowledged, the path's next loss counted as a second loss of the same frames | The sender compares their hashes | `FrameThatWasLostTwice…` |
 | 729, 766, 989 | The gap began with frames whose copies had expired, so no digest matched | The request has the path's idle time, which proves that no remaining copy has arrived | `GapThatBeginsWithExpiredFrames…` |

@@ -6,8 +6,6 @@ Status: fixed. Severity 2. Found by an independent model tester of the fix for [
 
 **Cause:** a jumbo frame was repeated only in 23 segments, and the loss of any one of them lost the frame.
 
-**Fix:** the whole packet precedes the segments.
+**Fix:** that fix was undone.
 
-**Cost:** if it arrives, the segments are redundant, and may count as `duplicates`.
-
-**Tests:** `RetransmissionTest.PacketWithoutDfIsRepeatedWholeToo`, `tests/regression/core/segments-multiply-random-loss.py`.
+**Test:** `tests/regression/core/segments-multiply-random-loss.py`.

@@ -6,9 +6,11 @@ Status: the loss is fixed, and the delay is open. Severity 2. Found by an indepe
 
 **Cause:** the retransmission budget counted frames, of which each took 23 signed packets.
 
-**Fix:** a worker sends at most 4,096 such segments a second.
+**Fix:** that fix was undone.
 
-**What remains:** a frame beyond that budget is repeated only whole, and so gets a too-big event instead of arriving. On a loaded machine, 1,100 to 1,300 frames got a late event and none overflowed the hold pool,
-against 5,300 to 6,400 lost without segments. The other tenant still waited 430 to 530 ms instead of 200. A burst of 12,288 segments gave 480 to 760 ms. The wait is not traced.
+**Failed attempt:** with a budget of 4,096 segments a second, only 1,100 to 1,300 frames were lost, but the other tenant still waited 430 to 530 ms on a loaded machine.
+
+**Wrong guess:** that the segments cause this delay. Without them, one run lost 1,684 frames, each with an event, and the other tenant waited 462 ms. The programs before that fix lost 5,300 to 6,400, and it waited 200 ms.
+The wait is not traced. The [pause before a long gap](brief-outage-exceeds-window.md), which holds frames that were lost before, may cause it.
 
 **Test:** `tests/regression/core/segments-stall-falling-mtu.py`, an expected failure.

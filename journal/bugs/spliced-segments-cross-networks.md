@@ -6,6 +6,6 @@ Status: fixed before any release had it. Severity 1. Found by an independent mod
 
 **Cause:** the hash covered only the inner frame, so nothing tied the first segment's tunnel header to the others.
 
-**Fix:** every segment names its frame's sequence number, and the hash covers the tunnel header too.
+**Fix:** every segment names its frame's sequence number, and the hash covers the tunnel header too. Segments now serve only frames whose lease has ended.
 
-**Tests:** `RetransmissionTest.SegmentsOfFramesWithAnEqualBeginningAreNotCombined`, `tests/regression/core/spliced-segments-cross-networks.py`.
+**Tests:** `RetransmissionTest.SegmentsOfTwoPacketsAreNotCombined`, `tests/regression/core/spliced-segments-cross-networks.py`.

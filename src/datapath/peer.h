@@ -7,7 +7,6 @@
 #include "datapath/backlog.h"
 #include "datapath/inbound_snapshots.h"
 #include "datapath/large_frames.h"
-#include "datapath/rate_limiter.h"
 #include "datapath/resend_log.h"
 #include "datapath/transmitter.h"
 #include "protocol/inbound_aliases.h"
@@ -152,8 +151,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   }
 
   /// Returns false unless the receiver has exactly the frames before those of `request`.
-  /// Each segment takes one unit of `segment_budget`.
-  bool retransmit_frames(const paths::Retransmission& request, RateLimiter& segment_budget);
+  bool retransmit_frames(const paths::Retransmission& request);
   /// The gap at `first_number` may take several requests. Pauses the lanes of `path` before their
   /// frames are too far ahead of it for the receiver to hold them.
   void on_long_gap(protocol::PathId path, uint16_t first_number);
@@ -333,8 +331,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// largest outer size among them.
   size_t resend_frames(protocol::PathId path,
                        const std::function<void(const ResendLog::LossHandler&)>& take_frames);
-  /// Retransmits a frame in control messages. They fit every path, and need no lease because they
-  /// only fill an open gap. IP fragments would not match the frame's number, digest and receipt.
+  /// Retransmits a frame in control messages. They need no lease, because they only fill an open
+  /// gap.
   void send_segments(protocol::PathId path, const PrebuiltHeader& header, wire::Bytes frame,
                      uint16_t sequence_field);
   /// The largest outer size that the lane sends without a measurement.

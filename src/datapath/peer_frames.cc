@@ -344,7 +344,7 @@ size_t Peer::resend_frames(protocol::PathId path,
   return max_size;
 }
 
-bool Peer::retransmit_frames(const paths::Retransmission& request, RateLimiter& segment_budget) {
+bool Peer::retransmit_frames(const paths::Retransmission& request) {
   const protocol::PathId path = request.path();
   const wire::Format format = protocol::get_format(path);
   if (get_next_number(path) == wire::kNoSequenceNumber) {
@@ -386,28 +386,15 @@ bool Peer::retransmit_frames(const paths::Retransmission& request, RateLimiter& 
     if (outer_size > protocol::kBasePathMtu) {
       large_frame_hashes.insert(wire::hash_large_frame(bytes.data(), outer_size));
     }
-    // The MTU may have fallen, and no too-big signal makes a guest send such a frame again.
-    const bool may_exceed_mtu =
-        outer_size > std::max<size_t>(request.passed_size(), protocol::kMinPathMtu) &&
-        wire::is_fragmentable(bytes);
-    if (may_exceed_mtu) {
-      lanes_.edit_path(path).get_mtu().start_check();
-      schedule_now();
-    }
-    // The whole packet is far less likely to be dropped at random than one of its segments.
-    const bool has_lease = session_.can_send(format, context_.now);
-    if (has_lease) {
+    if (session_.can_send(format, context_.now)) {
       transmitter_.add_frame(address_, protocol::get_port_index(path), format, *header,
                              ValidatedFrame::from_bytes(bytes), wire::classify_flow(bytes).ecn,
                              /*is_unleased=*/false, field);
-      transmitter_.flush_if_full();
-    }
-    const size_t segment_count = (header->size + bytes.size() + kSegmentSize - 1) / kSegmentSize;
-    if (!has_lease ||
-        (may_exceed_mtu && segment_budget.try_consume(segment_count, context_.now, {}))) {
+    } else {
       send_segments(path, *header, bytes, field);
     }
     transmitter_.free_after_flush(frame);
+    transmitter_.flush_if_full();
   }
   large_frames_.on_retransmission(path, large_frame_hashes);
   return true;

@@ -20,10 +20,6 @@ constexpr uint32_t kMaxFurtherFrameCount = 896;
 /// Retransmissions must not sustain the congestion that has caused a loss.
 constexpr double kRetransmissionRate = 16384;
 constexpr double kRetransmissionBurstSize = 32768;
-/// Segments are signed, so a burst of them delays the worker's other frames by tens of
-/// milliseconds.
-constexpr double kSegmentRate = 4096;
-constexpr double kSegmentBurstSize = 4096;
 /// A lost answer is repeated after this long at the latest, which is well within kMinGapTimeout.
 constexpr Duration kMaxAnswerInterval = 150ms;
 /// From this round trip on, a further loss in a gap could time out if its request had to follow the
@@ -74,7 +70,6 @@ ReorderBuffer::ReorderBuffer(Context& context, Transmitter& transmitter, Uplink&
       handle_packets_(std::move(handle_packets)),
       overflow_count_(uplink.get_overflow_count()) {
   budget_.set_rate(kRetransmissionRate, kRetransmissionBurstSize);
-  segment_budget_.set_rate(kSegmentRate, kSegmentBurstSize);
 }
 
 bool ReorderBuffer::admit_unexpected_frame(Peer& peer, const InboundPacket& packet,
@@ -419,13 +414,6 @@ paths::Retransmission ReorderBuffer::make_request(Peer& peer, const PathKey& key
     request.set_further_count(request.further_count() + 1);
   }
   request.set_end_position(position);
-  for (auto entry = gap.packets.lower_bound(2 * position); entry != gap.packets.end(); ++entry) {
-    // A retransmitted frame may have arrived in segments.
-    if (!entry->second.is_retransmission()) {
-      request.set_passed_size(std::max<uint32_t>(
-          request.passed_size(), wire::kOuterHeaderSize + entry->second.payload().size()));
-    }
-  }
   request.set_is_confirmed(gap.is_confirmed);
   const auto& [index, first] = find_oldest_packet(gap.packets);
   if (!gap.is_confirmed && !first.is_marker()) {
@@ -505,8 +493,7 @@ void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {
   request.set_end_position(request.end_position() - unsent_count);
   request.set_is_overloaded(context_.is_uplink_stalled ||
                             !budget_.try_consume(request.offsets_size(), context_.now, {}));
-  request.set_is_refused(request.is_overloaded() ||
-                         !peer.retransmit_frames(request, segment_budget_));
+  request.set_is_refused(request.is_overloaded() || !peer.retransmit_frames(request));
   if (is_further_request) {
     return;
   }

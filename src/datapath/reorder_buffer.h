@@ -187,8 +187,6 @@ class ReorderBuffer final : public MessageHandler {
   protocol::Time answers_pruned_at_ = protocol::kDistantPast;
   /// The frames that this worker retransmits.
   RateLimiter budget_;
-  /// The segments that it sends beside whole packets.
-  RateLimiter segment_budget_;
 };
 
 }  // namespace overlay::datapath

@@ -210,82 +210,30 @@ TEST_P(RetransmissionTest, GapIsFilledAtARoundTripOverHalfASecond) {
   }
 }
 
-TEST_P(RetransmissionTest, OvertakenPacketsWithoutDfArriveAfterAFallOfTheMtu) {
-  const Ipv4Fields fields = {.fragment_field = 0};
-  for (const auto& [mtu, packet_size] : {std::pair(1300, 1400), std::pair(576, 1000)}) {
-    send_frame(packet_size, fields);
-    fleet.advance(1s);
-    forward_link.mtu = mtu;
-    for (int count = 0; count < 3; ++count) {
-      send_frame(packet_size, fields);
-      send_frame(100, fields);
-    }
-    fleet.advance(2s);
-    expect_all_delivered();
-  }
-  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
-  // The sender has measured the path meanwhile.
-  send_frame(1000, fields);
-  fleet.advance(100ms);
-  EXPECT_EQ(fleet.get_counter(0, Counter::kFragmented), 1);
-}
-
 TEST_P(RetransmissionTest, SegmentsOfTwoPacketsAreNotCombined) {
-  const Ipv4Fields fields = {.fragment_field = 0};
-  send_frame(1400, fields);
-  fleet.advance(1s);
-  forward_link.mtu = 1300;
-  // Each packet has 4 segments. Only the first half of one and the second of the next arrive.
+  // Each packet has 3 segments. Only the first of one, with its network, and the rest of the next
+  // arrive.
   int segment_count = 0;
   forward_link.filter = [&](const Datagram& datagram) {
-    segment_count += datagram.is_message(protocol::kRetransmissionSegment) ? 1 : 0;
-    return !datagram.is_message(protocol::kRetransmissionSegment) || segment_count < 3 ||
-           segment_count > 6;
+    return !datagram.is_message(protocol::kRetransmissionSegment) || ++segment_count < 2 ||
+           segment_count > 4;
   };
-  for (const uint8_t last_byte : {1, 2}) {
-    Buffer frame = sender.make_frame(receiver.mac, 1400, last_byte, fields);
-    frame.back() = last_byte;
-    fleet.send_frame(sender, frame);
+  // One of these idle times ends the lease between the frames and their request.
+  for (Duration idle_time = 2950ms; idle_time < 3100ms && segment_count == 0; idle_time += 2ms) {
+    fleet.advance(idle_time);
+    receiver.received_frames.clear();
+    set_partitioned(true);
+    for (const uint8_t last_byte : {1, 2}) {
+      Buffer frame = sender.make_frame(receiver.mac, 1000);
+      frame.back() = last_byte;
+      fleet.send_frame(sender, frame);
+    }
+    fleet.advance(1ms);
+    set_partitioned(false);
+    send_stream(200ms, 20ms);
   }
-  send_frame(100, fields);
-  expect_all_delivered();
-  EXPECT_EQ(segment_count, 8);
-}
-
-TEST_P(RetransmissionTest, SegmentsOfFramesWithAnEqualBeginningAreNotCombined) {
-  const Ipv4Fields fields = {.fragment_field = 0};
-  send_frame(1400, fields);
-  fleet.advance(1s);
-  forward_link.mtu = 1300;
-  // The first segment has the tunnel header, with the network of the first frame.
-  int segment_count = 0;
-  forward_link.filter = [&](const Datagram& datagram) {
-    segment_count += datagram.is_message(protocol::kRetransmissionSegment) ? 1 : 0;
-    return !datagram.is_message(protocol::kRetransmissionSegment) || segment_count < 2 ||
-           segment_count > 5;
-  };
-  for (const uint8_t last_byte : {1, 2}) {
-    Buffer frame = sender.make_frame(receiver.mac, 1400, 1, fields);
-    frame.back() = last_byte;
-    fleet.send_frame(sender, frame);
-  }
-  send_frame(100, fields);
-  expect_all_delivered();
-  EXPECT_EQ(segment_count, 8);
-}
-
-TEST_P(RetransmissionTest, PacketWithoutDfIsRepeatedWholeToo) {
-  const Ipv4Fields fields = {.fragment_field = 0};
-  send_frame(1400, fields);
-  fleet.advance(1s);
-  forward_link.filter = [](const Datagram& datagram) {
-    return !datagram.is_message(protocol::kRetransmissionSegment);
-  };
-  set_partitioned(true);
-  send_frame(1400, fields);
-  set_partitioned(false);
-  send_frame(100, fields);
-  expect_all_delivered();
+  ASSERT_EQ(segment_count, 6);
+  EXPECT_THAT(receiver.received_frames, SizeIs(10));
 }
 
 TEST_P(RetransmissionTest, FrameThatAnMtuDipDropsAgainAfterTheReceiversCrashGetsAnEvent) {
