@@ -2,11 +2,11 @@
 """After a snapshot restore, an `apply` without changes must not take a withdrawn step.
 
 h2 is absent at a rollback to `expanded`, which the snapshot lacks. Only h2 rejoins, and the
-operator applies the last export, as in step 4 of the runbook. With --control, it adds a network.
+operator applies the last export, as in step 4 of the runbook. With --control, it adds a host.
 """
 import time
 
-from control_fleet import SetupError, format_host, format_network, run_test, wait_until
+from control_fleet import SetupError, format_host, run_test, wait_until
 
 INVENTORY = format_host("h1", 1) + format_host("h2", 2)
 
@@ -31,9 +31,9 @@ def test_restore(fleet, is_control):
     wait_until(fleet.get_status, description="a controller answers")
     fleet.start_host("h2", 2)
     time.sleep(6)
-    if fleet.get_host_stage("h2") != "expanded":
-        raise SetupError("h2 is not at stage expanded before the apply")
-    fleet.apply_inventory(INVENTORY + (format_network("shop", 100) if is_control else ""))
+    if fleet.get_host_stage("h2") not in ("legacy", "expanded"):
+        raise SetupError("h2 is not below stage switched before the apply")
+    fleet.apply_inventory(INVENTORY + (format_host("h3", 3) if is_control else ""))
     has_switched = wait_until(lambda: fleet.get_host_stage("h2") == "switched", timeout=6)
     return has_switched, f"h2 was assigned stage switched: {has_switched}"
 
