@@ -6,4 +6,7 @@ Status: open, with no attempt in code. Severity 3. Found by simulation seeds 821
 
 **437:** a frame waits through a partition of 5.9 s. The pair needs 96 ms to find a working route, and its lane's path is dead as well. The lane still tests that path when the next partition begins, 106 ms later, and the frame then times out.
 
-**Tests:** `simulation_open_late_signal` and `simulation_open_timeout_between_partitions`, expected failures.
+**14000219**, without a dead route: a large frame is delivered just before its receiver changes its worker count. The sender hands over, the MTU falls, and the frame gets a late signal after the sender's crash. It is not traced.
+The seed passes before the [last frames survived that change](worker-change-loses-frames.md), and also on a build with that fix but without the later ones. 1,200 seeds with only such faults pass.
+
+**Tests:** `simulation_open_late_signal`, `simulation_open_signal_after_worker_change` and `simulation_open_timeout_between_partitions`, expected failures.
