@@ -1,6 +1,6 @@
 # A lost adoption record cuts off a host without adopted VMs at its next reboot
 
-Status: fixed. Found by an independent tester of adopted hosts, through random operations.
+Status: fixed if overlayd runs between the loss and the reboot. Found by an independent model tester of adopted hosts, through random operations.
 
 Severity 1. Promises: B1, RS7, AD5.
 
@@ -12,8 +12,8 @@ Severity 1. Promises: B1, RS7, AD5.
 
 **Elsewhere:** a reboot with an empty state directory, and a new host with the adopted hosts' configuration.
 
-**Fix:** overlayd restores the record whenever its host is managed and it owns the classifier. A managed host with any VM and another `vxlan_receive_port` adopts itself while its stage accepts VXLAN.
+**Fix:** overlayd restores the record whenever its host is managed and it owns the classifier.
 
-**What remains:** without a record or an adopted VM, it does not do so if a kernel VXLAN device on port 4789 may be in use: its bridge has a guest port or an address, or it has no bridge to itself. The classifier could cut those users off, so the host's error asks for `take-over`, which checks them.
+**What remains:** [empty-disk-cuts-off-tap-vms](empty-disk-cuts-off-tap-vms.md).
 
 **Tests:** `lost-record-cuts-off-tap-vms.py` and `tap-vm-keeps-kernel-guests.py` in `tests/regression/adoption`.

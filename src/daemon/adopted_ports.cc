@@ -86,16 +86,6 @@ void attach_shapers(bridge::Steering& steering, std::span<const bridge::Link> li
   }
 }
 
-/// True if the kernel has a VXLAN device on port 4789 that a classifier could cut off.
-bool has_kernel_vxlan_users() {
-  const std::vector<bridge::Link> links = bridge::Netlink().list_links();
-  return !bridge::list_layout_problems(links).empty() ||
-         std::ranges::any_of(
-             bridge::find_vxlan_networks(links, {}), [](const bridge::VxlanNetwork& network) {
-               return !network.guest_ports.empty() || !network.bridge.address_texts.empty();
-             });
-}
-
 }  // namespace
 
 AdoptedPorts::Classifier::Classifier(bridge::Steering steering, AdoptedPorts& owner)
@@ -207,7 +197,7 @@ std::vector<std::string> AdoptedPorts::list_adopted_vms() const {
 bool AdoptedPorts::should_adopt() const {
   // Saved tables may predate a hand-back during which overlayd was stopped.
   return host_.state.has_rejoined() && !has_seen_hand_back_ && !has_previous_classifier_ &&
-         (!list_adopted_vms().empty() || (needs_port_rewrite() && !has_kernel_vxlan_users()));
+         !list_adopted_vms().empty();
 }
 
 /// take-over saves the record before the host becomes managed, and hand-back removes it after the

@@ -70,7 +70,7 @@ class AdoptedPorts {
   bool needs_port_rewrite() const;
   /// Empty unless the host is managed.
   std::vector<std::string> list_adopted_vms() const;
-  /// True if only a new classifier can serve the host's VMs.
+  /// True if only a new classifier can serve the adopted VMs.
   bool should_adopt() const;
   void restore_record(Classifier& classifier);
   void save_bridge_names(Classifier& classifier);

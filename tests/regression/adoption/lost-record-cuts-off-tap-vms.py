@@ -2,11 +2,12 @@
 """B1, RS7: an adopted host that has only `tap` VMs must receive VXLAN after it lost its state.
 
 h1's last adopted VM is replaced by a `tap` VM. Its state directory is emptied, overlayd restarts,
-and later the host reboots. It then reboots again with an empty state directory. With --control, the
-state directory stays.
+and later the host reboots. With --empty-disk, it then reboots again with an empty state directory.
+With --control, the state directory stays.
 """
 
 import shutil
+import sys
 import time
 
 from adoption_fleet import SetupError, TapGuest, count_delivered, run_scenario, wait_for_delivery
@@ -39,7 +40,7 @@ def check_delivery(fleet, is_control):
         raise SetupError("the guest loses frames before the reboot")
     has_record = (host.state_directory / "adoption.json").exists()
     counts = []
-    for removes_state in (False, not is_control):
+    for removes_state in (False, not is_control) if "--empty-disk" in sys.argv else (False,):
         guest.stop_guest()
         host.reboot_kernel()
         if removes_state:
@@ -49,7 +50,7 @@ def check_delivery(fleet, is_control):
         guest = start_guest(host)
         time.sleep(10)
         counts += [count_delivered(client, guest), count_delivered(guest, client)]
-    return counts != [20] * 4 or not has_record, (
+    return set(counts) != {20} or not has_record, (
         f"adoption.json exists: {has_record}; of 20 frames to and from the guest, 10 s after each "
         f"reboot, {counts} arrived; error: {host.get_status()['error']!r}")
 

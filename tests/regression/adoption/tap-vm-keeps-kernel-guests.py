@@ -3,7 +3,7 @@
 
 h1 is managed and has a `tap` VM and a vxlan_receive_port. Two guests outside the inventory share a
 bridge with a VXLAN device. They must keep their traffic, and the host's error must name the cause
-of the missing VXLAN. With --control, those guests do not exist, so the host adopts itself.
+of the missing VXLAN. With --control, those guests do not exist.
 """
 
 import time
@@ -25,7 +25,7 @@ def check_host(fleet, is_control):
     owner, error = host.get_owner(), host.get_status()["error"]
     finding = f"owner: {owner}; error: {error!r}"
     if is_control:
-        return owner != "overlayd" or error != "", finding
+        return "take-over" not in error, finding
     count = count_delivered(*guests)
     return count != 20 or "take-over" not in error, f"{count} of 20 frames arrived; {finding}"
 
