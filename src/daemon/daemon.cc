@@ -106,7 +106,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
       periodic_timer_(loop_, [this] { run_periodic_work(); }),
       trim_timer_(loop_, [this] { trim_heap(); }),
       controller_(config.controller, make_hello(), make_controller_callbacks()) {
-  save_lock_.reset(::fcntl(host_.lock.get(), F_DUPFD_CLOEXEC, 0));
+  ::dup3(host_.lock.get(), save_lock_.get(), O_CLOEXEC);
   periodic_timer_.start(kPeriodicInterval);
   if (host_.data_plane) {
     // The old process may have acknowledged a reload since this one read the file.

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "common/system_error.h"
 #include "daemon/admin_server.h"
 #include "daemon/adopted_ports.h"
 #include "daemon/command_runner.h"
@@ -89,7 +90,9 @@ class Daemon {
                         [this] { follow_devices(); }, [this] { keeper_.request_isolation(); }};
   /// A duplicate of the runtime directory's lock. With `state_file_` it outlives `host_`, so that
   /// at the exit a save on a hung disk delays the next process, but not the end of forwarding.
-  common::FileDescriptor save_lock_;
+  /// Its number is reserved before `host_` opens any socket. Linux releases the files of a killed
+  /// process from the highest number down, so the tunnel ports are free before the lock is.
+  common::FileDescriptor save_lock_ = common::duplicate_descriptor(signals_.get());
   StateFile state_file_{config_};
   // Nothing below may fail for a reason that could have been found before a handover commits.
   HostResources host_;

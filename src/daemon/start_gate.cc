@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include <thread>
+
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
 #include "protocol/alias_leases.h"
@@ -13,6 +15,10 @@ namespace overlay::daemon {
 namespace {
 
 constexpr protocol::RecordKey kOpenFormatsKey = {protocol::RecordKind::kOpenFormats};
+/// A killed process keeps the lock until Linux has closed its other files, which can take several
+/// RCU grace periods.
+constexpr std::chrono::seconds kLockTimeout{5};
+constexpr std::chrono::milliseconds kLockRetryInterval{5};
 
 }  // namespace
 
@@ -21,9 +27,17 @@ common::FileDescriptor lock_runtime_directory(const std::filesystem::path& runti
   const std::filesystem::path path = runtime_directory / "lock";
   common::FileDescriptor file = common::check_descriptor(
       ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open " + path.string());
-  if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw std::runtime_error(fmt::format(
-        "another overlayd holds {}; stop it, or replace it with --handover", path.string()));
+  const protocol::Time deadline = get_monotonic_time() + kLockTimeout;
+  for (bool is_first_attempt = true; ::flock(file.get(), LOCK_EX | LOCK_NB) != 0;
+       is_first_attempt = false) {
+    if (get_monotonic_time() >= deadline) {
+      throw std::runtime_error(fmt::format(
+          "another overlayd holds {}; stop it, or replace it with --handover", path.string()));
+    }
+    if (is_first_attempt) {
+      spdlog::info("waiting up to {} s for the lock {}", kLockTimeout.count(), path.string());
+    }
+    std::this_thread::sleep_for(kLockRetryInterval);
   }
   return file;
 }

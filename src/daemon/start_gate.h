@@ -13,6 +13,7 @@
 namespace overlay::daemon {
 
 /// Creates the directory, and locks it for as long as the descriptor or a duplicate is open.
+/// Throws if another process holds the lock for 5 s.
 common::FileDescriptor lock_runtime_directory(const std::filesystem::path& runtime_directory);
 
 /// Use it only while holding the runtime directory's lock.

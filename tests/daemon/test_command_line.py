@@ -73,6 +73,25 @@ def test_second_process_is_refused_and_first_keeps_its_sockets(fleet):
     assert host.get_status()["pid"] == host.process.handle.pid
 
 
+@pytest.mark.parametrize("has_handed_over", [False, True])
+def test_start_waits_for_the_lock_of_an_exiting_process(fleet, has_handed_over):
+    first, second = fleet.start_pair()
+    if has_handed_over:
+        first.hand_over()
+    # Like a killed process that is still closing its files, a paused one only holds the lock.
+    first.process.pause()
+    successor = first.launch_process()
+    try:
+        wait_until(lambda: "/lock" in successor.read_log())
+    finally:
+        first.process.kill()
+    assert "another overlayd holds" not in successor.read_log()
+    first.process = successor.wait_until_ready()
+    fleet.wait_until_confirmed()
+    with FrameStream(first.open_guest(), second.open_guest()):
+        pass
+
+
 def test_only_the_workers_run_at_a_higher_priority(fleet):
     host = fleet.add_host("workers = 2")
     host.start_daemon()
