@@ -6,7 +6,8 @@ Status: fixed. Severity 2. A regression of d60e3a1, never released. Found by an 
 
 **Cause:** the command held 2 s of traffic and released it at four times its arrival rate, whatever the receivers could take.
 
-**Fix:** the hold ends at 1,000 packets again, and the paced release is removed.
+**Fix:** the paced release is removed, and the hold ends at 900 packets. With the former 1,000, a second model tester saw the test lose 1 to 27 frames in 8 of 12 runs:
+the packets that arrive until the gate opens overflowed the guest's queue of 1,000.
 
 **Cost:** [unmeasured-path-reorders-busy-host](unmeasured-path-reorders-busy-host.md) is open again. It needs a much slower path as well as the firewall, and loses nothing.
 

@@ -27,8 +27,9 @@ constexpr auto kClassifierExitDelay = 100us;
 
 /// For an unmeasured path it waits a packet's lifetime, unless that would risk held packets.
 void wait_for_spread(Gate& gate, const OwnerChange& change) {
-  // The default queue of a guest's TAP device on an unmanaged peer, which may get the whole burst.
-  constexpr uint64_t kMaxHeldCount = 1000;
+  // A guest on an unmanaged peer may get the whole burst, and its TAP device has a queue of 1,000
+  // by default. More packets arrive until the gate opens.
+  constexpr uint64_t kMaxHeldCount = 900;
   constexpr auto kCheckInterval = 1ms;
   const auto deadline = std::chrono::steady_clock::now() + protocol::kMaxPacketLifetime;
   std::this_thread::sleep_for(change.path_delay_spread);
