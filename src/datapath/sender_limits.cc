@@ -13,9 +13,10 @@ using protocol::Duration;
 using Seconds = std::chrono::duration<double>;
 
 constexpr size_t kWindowPacketCount = 1024;
-/// Limits begin at kHighWatermark. For kLimitDuration after one, they are sent from
-/// this fraction of the receive queue, which shortens the other tenants' delay.
+/// Fractions of the receive queue. Limits begin at the second. For kLimitDuration after one, they
+/// are sent from the first, which shortens the other tenants' delay.
 constexpr double kLowWatermark = 0.125;
+constexpr double kHighWatermark = 0.5;
 constexpr double kReadRateShare = 0.75;
 constexpr double kDecayFactor = 0.875;
 /// A longer interval between two batches was a pause, which says nothing about the read rate.
@@ -28,8 +29,6 @@ constexpr Duration kLimitDuration = 1s;
 constexpr Duration kGrowthInterval = 250ms;
 constexpr Duration kBurstDuration = 10ms;
 constexpr size_t kPayloadSize = 16;
-/// The worker index of a packet whose source port is no lane's.
-constexpr uint8_t kKernelWorker = UINT8_MAX;
 
 /// The cap that reduces the sum of `demands` to `capacity`, or infinity if they fit.
 double compute_fair_share(std::vector<double> demands, double capacity) {
@@ -85,26 +84,22 @@ void SenderLimits::on_lease_request(wire::Ipv4Address host, const wire::ControlM
 void SenderLimits::count_frame(const InboundPacket& packet, uint32_t vni, const Vm* source) {
   const uint8_t worker = wire::is_lane_port(packet.source_port)
                              ? (packet.source_port - wire::kFirstLanePort) / wire::kLaneCount
-                             : kKernelWorker;
+                             : UINT8_MAX;
   ++frame_counts_[vni][{{packet.source, worker}, source != nullptr ? source->key.mac : 0}];
 }
 
 void SenderLimits::finish_batch(size_t packet_count) {
   const Duration interval = context_.now - std::exchange(last_batch_time_, context_.now);
   measured_time_ += is_measuring_ ? std::min(interval, kMaxBatchInterval) : Duration{};
-  // By the end of the window, a flood that began after an idle time would look like a pause.
-  if (interval >= kMinPauseDuration && uplink_.get_receive_queue_usage() >= kHighWatermark) {
-    pause_backlog_token_ = uplink_.mark_backlog();
-  }
-  // A flood can fill the rest of the queue within one window.
-  if (!heavy_kernel_sources_.empty()) [[unlikely]] {
-    block_kernel_sources();
-  }
+  has_paused_in_window_ |= interval >= kMinPauseDuration;
   if ((window_packet_count_ += packet_count) < kWindowPacketCount) {
     return;
   }
   window_packet_count_ = 0;
   const double usage = uplink_.get_receive_queue_usage();
+  if (std::exchange(has_paused_in_window_, false) && usage >= kHighWatermark) {
+    pause_backlog_token_ = uplink_.mark_backlog();
+  }
   if (pause_backlog_token_ && uplink_.is_backlog_read(*pause_backlog_token_)) {
     pause_backlog_token_.reset();
   }
@@ -117,11 +112,7 @@ void SenderLimits::finish_batch(size_t packet_count) {
   if (measured_time_ > Duration{} &&
       (usage >= kHighWatermark || last_sent_time_ > context_.now - kLimitDuration)) {
     last_sent_time_ = context_.now;
-    const std::vector<Excess> excesses = find_excesses();
-    send_limits(excesses);
-    if (usage >= kHighWatermark) {
-      add_heavy_kernel_sources(excesses);
-    }
+    send_limits();
   }
   decay_measurement();
 }
@@ -135,60 +126,27 @@ void SenderLimits::decay_measurement() {
   });
 }
 
-std::vector<SenderLimits::Excess> SenderLimits::find_excesses() const {
+void SenderLimits::send_limits() {
   std::vector<double> network_counts;
   for (const auto& [vni, sources] : frame_counts_) {
     network_counts.push_back(sum_counts(list_counts(sources)));
   }
   const double network_share =
       compute_fair_share(network_counts, kReadRateShare * sum_counts(network_counts));
-  std::vector<Excess> excesses;
+  // The excess of each source, its VNI, its key and its share.
+  std::vector<std::tuple<double, uint32_t, SourceKey, double>> limits;
   for (const auto& [vni, sources] : frame_counts_) {
     const double share = compute_fair_share(list_counts(sources), network_share);
     for (const auto& [source, count] : sources) {
-      if (count > share) {
-        excesses.emplace_back(count - share, vni, source, share);
+      if (count > share && replies_.contains(source.first)) {
+        limits.emplace_back(count - share, vni, source, share);
       }
     }
   }
-  std::ranges::sort(excesses, std::greater());
-  return excesses;
-}
-
-// A blocked source soon vanishes from the measurement, so it stays listed for kLimitDuration.
-void SenderLimits::add_heavy_kernel_sources(std::span<const Excess> excesses) {
-  for (const auto& [excess, vni, source, share] : excesses) {
+  std::ranges::sort(limits, std::greater());
+  limits.resize(std::min(limits.size(), kMaxLimitsPerWindow));
+  for (const auto& [excess, vni, source, share] : limits) {
     const auto& [worker, mac] = source;
-    // One GRO run from a lane can have the packets of any tenant, and a filter drops it whole.
-    if (worker.second != kKernelWorker) {
-      continue;
-    }
-    const BlockedSource key = {worker.first, vni, mac};
-    if (const auto entry = std::ranges::find(heavy_kernel_sources_, key, &HeavySource::source);
-        entry != heavy_kernel_sources_.end()) {
-      entry->exceeded_at = context_.now;
-    } else if (heavy_kernel_sources_.size() < kMaxBlockedSourceCount) {
-      heavy_kernel_sources_.push_back({key, context_.now});
-    }
-  }
-}
-
-void SenderLimits::block_kernel_sources() {
-  std::erase_if(heavy_kernel_sources_, [&](const HeavySource& entry) {
-    return context_.now - entry.exceeded_at > kLimitDuration;
-  });
-  std::array<BlockedSource, kMaxBlockedSourceCount> sources;
-  std::ranges::transform(heavy_kernel_sources_, sources.begin(), &HeavySource::source);
-  uplink_.block_sources(std::span(sources).first(heavy_kernel_sources_.size()));
-}
-
-void SenderLimits::send_limits(std::span<const Excess> excesses) {
-  size_t limit_count = 0;
-  for (const auto& [excess, vni, source, share] : excesses) {
-    const auto& [worker, mac] = source;
-    if (!replies_.contains(worker) || ++limit_count > kMaxLimitsPerWindow) {
-      continue;
-    }
     const double rate = std::min(share / Seconds(measured_time_).count(), double{UINT32_MAX});
     wire::ControlMessage reply = replies_.at(worker);
     reply.payload.resize(kPayloadSize);

@@ -5,9 +5,6 @@
 // It divides three quarters of its read rate among networks, and each network's share among its
 // sources (max-min fairness), and sends each source above its share a limit. The backlog of a
 // pause says nothing about the read rate, so nobody is limited until it has been read.
-//
-// A kernel obeys no limit. The uplink drops the packets of its sources that are above their share,
-// for as long as the queue is at least half full.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -50,14 +47,6 @@ class SenderLimits final : private MessageHandler {
   using WorkerKey = std::pair<wire::Ipv4Address, uint8_t>;
   /// The MAC address is 0 for all further addresses together.
   using SourceKey = std::pair<WorkerKey, wire::MacAddress>;
-  /// The frames of a source beyond its share, its VNI, its key and its share.
-  using Excess = std::tuple<double, uint32_t, SourceKey, double>;
-
-  struct HeavySource {
-    BlockedSource source;
-    /// When it was last above its share.
-    protocol::Time exceeded_at;
-  };
 
   struct Limit {
     double frames_per_second;
@@ -69,11 +58,7 @@ class SenderLimits final : private MessageHandler {
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
   bool check_limit(const Peer& peer, const Vm& source, wire::MacAddress address);
-  /// The largest comes first.
-  std::vector<Excess> find_excesses() const;
-  void send_limits(std::span<const Excess> excesses);
-  void add_heavy_kernel_sources(std::span<const Excess> excesses);
-  void block_kernel_sources();
+  void send_limits();
   void decay_measurement();
 
   Context& context_;
@@ -87,9 +72,9 @@ class SenderLimits final : private MessageHandler {
   absl::btree_map<uint32_t, absl::btree_map<SourceKey, double>> frame_counts_;
   protocol::Duration measured_time_{};
   protocol::Time last_batch_time_;
+  bool has_paused_in_window_ = false;
   std::optional<uint64_t> pause_backlog_token_;
   protocol::Time last_sent_time_ = protocol::kDistantPast;
-  std::vector<HeavySource> heavy_kernel_sources_;
   /// Those that this worker obeys, by peer, VNI and MAC address.
   absl::flat_hash_map<std::tuple<wire::Ipv4Address, uint32_t, wire::MacAddress>, Limit> limits_;
   protocol::Time last_received_time_ = protocol::kDistantPast;

@@ -47,20 +47,6 @@ struct UplinkError {
   uint16_t mtu = 0;
 };
 
-/// A sender of frames in the kernel's format.
-struct BlockedSource {
-  wire::Ipv4Address host;
-  uint32_t vni;
-  /// The inner source address, or 0 for any.
-  wire::MacAddress mac;
-  bool operator==(const BlockedSource&) const = default;
-};
-
-/// The used fraction of a receive queue from which its worker counts as overloaded.
-inline constexpr double kHighWatermark = 0.5;
-/// Two socket filters of this many fit into the smallest default of net.core.optmem_max.
-inline constexpr size_t kMaxBlockedSourceCount = 16;
-
 /// One worker's connection to the underlay.
 class Uplink {
  public:
@@ -111,10 +97,6 @@ class Uplink {
   virtual uint64_t get_overflow_count() const { return 0; }
   /// The used fraction of the fullest receive queue, or 0 if unknown. It can take a system call.
   virtual double get_receive_queue_usage() const { return 0; }
-  /// If the receive queue is at kHighWatermark, a device that can do so drops the packets of
-  /// `sources` before that queue. This ends with the next call, once the queue is empty, or when
-  /// the uplink stops. It can take a system call.
-  virtual void block_sources(std::span<const BlockedSource> /*sources*/) {}
 };
 
 }  // namespace overlay::datapath

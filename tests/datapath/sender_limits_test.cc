@@ -89,46 +89,9 @@ TEST_F(SenderLimitsTest, TheBacklogOfAPauseLimitsNobody) {
   EXPECT_LT(send_traffic(20, 4 * kFloodFramesPerMs), 0.5);
 }
 
-TEST_F(SenderLimitsTest, AFloodAfterAnIdleTimeIsNotTakenForAPause) {
-  fleet.advance(100ms);
-  send_traffic(1, 1);
-  fleet.get_host(1).is_other_worker_stopped = true;
-  fill_receive_queue(0.6);
-  fleet.get_host(1).is_other_worker_stopped = false;
-  EXPECT_LT(send_traffic(20, 4 * kFloodFramesPerMs), 0.5);
-}
-
 TEST_F(SenderLimitsTest, ASourceBelowTheReadRateLosesNothing) {
   fill_receive_queue(0.9);
   EXPECT_EQ(send_traffic(100, kFloodFramesPerMs / 2), 1);
-}
-
-TEST_F(SenderLimitsTest, AKernelsHeaviestSourceIsBlockedUntilTheLimitExpires) {
-  TestFleet::Host& host = fleet.get_host(1);
-  const auto send_from_kernel = [&](TestVm& vm, const TestVm& destination, uint32_t vni,
-                                    size_t frame_count) {
-    Datagram datagram = encapsulate_frame(0, 1, kVxlan, vni, vm.make_frame(destination.mac));
-    datagram.source_port = 40000;
-    host.inbox.insert(host.inbox.end(), frame_count, datagram);
-  };
-  const auto send_kernel_traffic = [&](double usage) {
-    host.receive_queue_usage = usage;
-    for (int count = 0; count < 12; ++count, fleet.advance(1ms)) {
-      send_from_kernel(sender, receiver, kVni, kFloodFramesPerMs);
-      send_from_kernel(light_sender, receiver, kVni, kLightFramesPerMs);
-      send_from_kernel(quiet_sender, quiet_receiver, kQuietVni, kLightFramesPerMs);
-    }
-  };
-  fill_receive_queue(0.6);
-  EXPECT_THAT(host.blocked_sources, IsEmpty());
-  send_kernel_traffic(0);
-  send_kernel_traffic(0.6);
-  ASSERT_THAT(host.blocked_sources, SizeIs(1));
-  EXPECT_EQ(host.blocked_sources[0].vni, kVni);
-  EXPECT_EQ(host.blocked_sources[0].mac, sender.mac);
-  fleet.advance(1s);
-  send_kernel_traffic(0.4);
-  EXPECT_THAT(host.blocked_sources, IsEmpty());
 }
 
 TEST_F(SenderLimitsTest, AReplayAfterTheLeaseIsIgnored) {

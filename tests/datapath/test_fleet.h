@@ -106,9 +106,6 @@ class TestFleet final : public datapath::Clock {
     }
     uint64_t get_overflow_count() const override { return overflow_count; }
     double get_receive_queue_usage() const override { return receive_queue_usage; }
-    void block_sources(std::span<const datapath::BlockedSource> sources) override {
-      blocked_sources.assign(sources.begin(), sources.end());
-    }
     void on_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
                     uint32_t ip_mtu) override;
     void on_suspected_too_big(datapath::VmKey vm, wire::Bytes headers, uint32_t frame_size,
@@ -125,8 +122,6 @@ class TestFleet final : public datapath::Clock {
     uint64_t read_count = 0;
     uint64_t overflow_count = 0;
     double receive_queue_usage = 0;
-    /// Those of the last block_sources(). Their datagrams still arrive.
-    std::vector<datapath::BlockedSource> blocked_sources;
     /// The uplink is congested while the fleet has sent more datagrams than this.
     size_t congestion_threshold = SIZE_MAX;
     /// The same for a stall.

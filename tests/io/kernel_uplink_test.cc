@@ -181,29 +181,6 @@ class KernelUplinkTest : public ::testing::TestWithParam<UplinkType> {
     return payloads;
   }
 
-  /// Sends `count` copies of `payload` from the peer, as its kernel would, and waits for their
-  /// arrival.
-  void send_from_kernel(const Buffer& payload, int count) {
-    peer_namespace_.enter();
-    const common::FileDescriptor socket = io::udp::create_socket();
-    host_namespace_.enter();
-    io::udp::bind_socket(socket.get(), kPeer, 40000);
-    const sockaddr_in destination =
-        io::udp::make_socket_address(kHost, wire::kKernelFormatInfo.udp_port);
-    for (; count > 0; --count) {
-      ASSERT_EQ(::sendto(socket.get(), payload.data(), payload.size(), 0,
-                         reinterpret_cast<const sockaddr*>(&destination), sizeof(destination)),
-                payload.size());
-    }
-    constexpr uint16_t kMarkerPort = 9;
-    const common::FileDescriptor receiver = io::udp::create_socket();
-    io::udp::bind_socket(receiver.get(), kHost, kMarkerPort);
-    const sockaddr_in marker = io::udp::make_socket_address(kHost, kMarkerPort);
-    ::sendto(socket.get(), "", 1, 0, reinterpret_cast<const sockaddr*>(&marker), sizeof(marker));
-    pollfd entry = {.fd = receiver.get(), .events = POLLIN};
-    ASSERT_EQ(::poll(&entry, 1, 10'000), 1);
-  }
-
   datapath::UplinkError receive_error(io::Uplink& uplink) {
     std::span<const datapath::UplinkError> errors;
     std::vector<ReceivedPacket> received;
@@ -485,55 +462,6 @@ TEST_P(KernelUplinkTest, BacklogTokenIsReachedLateEnoughAndUnderOverload) {
   }
   EXPECT_EQ(std::ranges::count(received, wire::kGeneve, &ReceivedPacket::format), 300);
   EXPECT_GE(std::ranges::count(received, wire::kVxlan, &ReceivedPacket::format), 300);
-}
-
-TEST_P(KernelUplinkTest, BlockedSourceIsDroppedUntilTheQueueIsEmptyOrTheUplinkStops) {
-  if (GetParam() == UplinkType::kXdp) {
-    GTEST_SKIP() << "only a UDP uplink blocks sources";
-  }
-  start_hosts();
-  const auto make_payload = [](uint32_t vni, wire::MacAddress source) {
-    Buffer payload(1400);
-    wire::store_big_endian(&payload[4], vni << 8);
-    wire::store_mac(&payload[14], source);
-    return payload;
-  };
-  constexpr wire::MacAddress kMac = 0x020000000001;
-  std::vector<datapath::BlockedSource> sources(datapath::kMaxBlockedSourceCount,
-                                               {kPeer + 5, 9, kMac});
-  sources[1] = {kPeer, 8, 0};
-  sources.back() = {kPeer, 7, kMac};
-  const std::vector<Buffer> blocked = {make_payload(7, kMac), make_payload(8, kMac + 1)};
-  const std::vector<Buffer> others = {make_payload(9, kMac), make_payload(7, kMac + 1),
-                                      make_payload(7, kMac + (uint64_t{1} << 32))};
-  const auto count_drops = [&](const std::vector<Buffer>& payloads) {
-    const uint64_t overflow_count = host_[0]->get_overflow_count();
-    for (const Buffer& payload : payloads) {
-      send_from_kernel(payload, 1);
-    }
-    return host_[0]->get_overflow_count() - overflow_count;
-  };
-  host_[0]->block_sources(sources);
-  EXPECT_EQ(count_drops(blocked), 0);
-  for (int round = 0; host_[0]->get_receive_queue_usage() < datapath::kHighWatermark; ++round) {
-    ASSERT_LT(round, 1000);
-    send_from_kernel(others[0], 100);
-  }
-
-  host_[0]->block_sources(sources);
-  EXPECT_EQ(count_drops(blocked), blocked.size());
-  EXPECT_EQ(count_drops(others), 0);
-  hand_over(host_, config_, poller_);
-  EXPECT_EQ(count_drops(blocked), 0);
-
-  host_[0]->block_sources(sources);
-  EXPECT_EQ(count_drops(blocked), blocked.size());
-  std::vector<ReceivedPacket> received;
-  do {
-    received.clear();
-    receive_batch(*host_[0], received);
-  } while (!received.empty());
-  EXPECT_EQ(count_drops(blocked), 0);
 }
 
 TEST_P(KernelUplinkTest, HandoverLosesNothingAndFollowsTheNewBuildsFormats) {

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "common/system_error.h"
-#include "io/udp/source_filter.h"
 #include "wire/headers.h"
 
 namespace overlay::io::udp {
@@ -113,14 +112,6 @@ void Receiver::read_socket(size_t max_count) {
   marked_position_ = get_later_position(marked_position_, read_position_);
   if (is_empty) {
     read_position_ = marked_position_;
-    set_blocked_sources({});
-  }
-}
-
-void Receiver::set_blocked_sources(std::span<const datapath::BlockedSource> sources) {
-  if (!std::ranges::equal(sources, blocked_sources_)) [[unlikely]] {
-    blocked_sources_.assign(sources.begin(), sources.end());
-    set_source_filter(socket_.get(), sources);
   }
 }
 

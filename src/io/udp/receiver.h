@@ -48,8 +48,6 @@ class Receiver {
   const common::FileDescriptor& get_socket() const { return socket_; }
   uint64_t get_overflow_count() const;
   double get_queue_usage() const;
-  /// Filters a VXLAN socket. A read that empties the socket clears them.
-  void set_blocked_sources(std::span<const datapath::BlockedSource> sources);
 
  private:
   /// A full batch tells the worker that more is waiting, so that it reads again between ports.
@@ -82,7 +80,6 @@ class Receiver {
   std::array<mmsghdr, kMessageCount> headers_;
   std::vector<Message> messages_;
   size_t next_message_ = 0;
-  std::vector<datapath::BlockedSource> blocked_sources_;
   /// Null unless this is one of several VXLAN receivers of a host that can be adopted.
   std::shared_ptr<ArrivalOrder> arrival_order_;
   uint32_t worker_index_ = 0;

@@ -37,7 +37,6 @@ class UdpUplink final : public Uplink {
 
   void start(Poller& poller, DeviceCallbacks callbacks) override;
   void stop() override {
-    block_sources({});  // A socket filter would outlive a handover.
     receive_watch_.clear();
     error_watches_.clear();
   }
@@ -57,7 +56,6 @@ class UdpUplink final : public Uplink {
   bool is_backlog_read(uint64_t token) const override;
   uint64_t get_overflow_count() const override;
   double get_receive_queue_usage() const override;
-  void block_sources(std::span<const datapath::BlockedSource> sources) override;
 
  private:
   void open_lanes(wire::Ipv4Address address, uint32_t worker_index, ExportReader* reader);
@@ -301,17 +299,6 @@ double UdpUplink::get_receive_queue_usage() const {
     usage = std::max(usage, receiver ? receiver->get_queue_usage() : 0);
   }
   return usage;
-}
-
-void UdpUplink::block_sources(std::span<const datapath::BlockedSource> sources) {
-  for (const wire::Format format : wire::kFormats) {
-    if (const auto& receiver = receivers_[format];
-        receiver && wire::kFormatInfo[format].udp_port == wire::kKernelFormatInfo.udp_port) {
-      const bool is_blocking = !sources.empty() && !receive_watch_.is_empty() &&
-                               receiver->get_queue_usage() >= datapath::kHighWatermark;
-      receiver->set_blocked_sources(is_blocking ? sources : sources.first(0));
-    }
-  }
 }
 
 std::vector<DeviceCounter> UdpUplink::get_counters() const {
