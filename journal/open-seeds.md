@@ -30,6 +30,7 @@ Earlier losses are in [fences.md](fences.md), late frames in [recovery.md](recov
 | f728e7c, from 51,000,000 | At least 211,000 | 2 late: 51116752, 51211710. 2 wrong MTUs, which [that commit caused](long-round-trips.md) |
 | 67e30d1, from 52,000,000, with 3,801 M delivered frames | 1,000,000 | 3 late: 52209497, 52433360, 52576359 |
 | 43c9600, from 53,000,000 | 200,000 | 2 late: 53133535, 53197568 |
+| 8cc34b9, from 15,000,000 | 50,000 | 2: 15026006 lost, 15045862 late |
 
 ## Every scenario on every uplink
 
@@ -115,7 +116,7 @@ runtime record, and backlogs leave [in windows](lanes.md#releasing-a-backlog).
 | 51116752 at f728e7c, 52433360 at 67e30d1: a large frame is 7 or 1 ms overdue | The first started MTU searches on 16 paths to each of three peers, and their probes queued for the worker's 62 MB/s. The second waited during 1.4 MB of probes |
 | 52576359 at 67e30d1, 53133535 at 43c9600: a frame takes over 13 s | Every path of the only usable format has over 2.1 s of delay, which exceeds the longest wait before a fence. The fence takes the other port and overtakes the frame, which is then repeated on the same path, until the delay ends |
 | 53197568 at 43c9600: a frame for a moved VM is 0.6 s overdue | A partition between the move's hosts had a gap of 65 ms, and the move ended 4 s after it. By inference, a reply in the gap restarted the timeout. The seed passes at 67e30d1 |
-| 9335665, 12200938, 12222619 and 13001285: a frame is lost | Its receiver or guest [stopped during a gap, and the host was then killed](bugs/paused-receiver-dies-with-gap.md) |
+| 9335665, 12200938, 12222619, 13001285 and 15026006: a frame is lost | Its receiver or guest [stopped during a gap, and the host was then killed](bugs/paused-receiver-dies-with-gap.md) |
 | 9300063: a frame is 0.6 s overdue | A sender that had held frames for over 6 s made no lease request for 2 s after the faults ended. The cause is not traced, and the seed no longer shows it |
 | 8213485: a frame is 1 s overdue | The receiver was unmanaged, and restarted as a managed host. The VXLAN path answered no marker, and was [fenced only after 2 s](bugs/adoption-behind-filter-holds-frames.md) |
 | 8204847: a frame is 2.5 ms overdue, and 8215390: a signal is 1.9 s overdue | The first waited 17 ms just after its receiver's stage notices. Its seed no longer shows that. The second had [a round trip of 600 ms and a dead route](bugs/recovery-exceeds-deadline.md) |

@@ -9,4 +9,6 @@ Status: open, with no attempt in code. Severity 3. Found by simulation seeds 821
 **14000219**, without a dead route: a large frame is delivered just before its receiver changes its worker count. The sender hands over, the MTU falls, and the frame gets a late signal after the sender's crash. It is not traced.
 The seed passes before the [last frames survived that change](worker-change-loses-frames.md), and also on a build with that fix but without the later ones. 1,200 seeds with only such faults pass.
 
-**Tests:** `simulation_open_late_signal`, `simulation_open_signal_after_worker_change` and `simulation_open_timeout_between_partitions`, expected failures.
+**15045862:** after a filter and lost control packets, a large frame waits 2 s in its sender. It is not traced.
+
+**Tests:** `simulation_open_late_beside_filter`, `simulation_open_late_signal`, `simulation_open_signal_after_worker_change` and `simulation_open_timeout_between_partitions`, expected failures.
