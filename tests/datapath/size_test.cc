@@ -235,9 +235,11 @@ TEST_F(Size, AFrameWhoseSearchOutlastsTheHoldTimeGetsItsSignal) {
   forward_link.delays = return_link.delays = {600ms, 600ms};
   forward_link.mtu = 1555;
   send_frame(1450);
-  fleet.advance(7s);
-  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
-  EXPECT_THAT(get_signals(), ElementsAre(std::pair(1441, 0)));
+  for (const Duration duration : {7s, 5s}) {
+    fleet.advance(duration);
+    EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+    EXPECT_THAT(get_signals(), ElementsAre(std::pair(1441, 0)));
+  }
 }
 
 TEST_F(Size, AFrameLostOnASlowPathGetsItsSignalWithinTwoSeconds) {

@@ -30,6 +30,7 @@ def test_restore(fleet, is_control):
     fleet.start_controllers()
     wait_until(fleet.get_status, description="a controller answers")
     fleet.start_host("h2", 2)
+    wait_until(lambda: fleet.get_host_status("h2").get("is_live"), description="h2 is live")
     time.sleep(6)
     if fleet.get_host_stage("h2") not in ("legacy", "expanded"):
         raise SetupError("h2 is not below stage switched before the apply")
