@@ -1,6 +1,6 @@
 # After a failover to a VM with an armed move, the new host's bridge keeps the old master
 
-Status: fixed. Found by an independent tester of adopted hosts, through random operations.
+Status: fixed. Found by an independent model tester of adopted hosts, through random operations.
 
 Severity 2. Promises: IS7, MV1.
 

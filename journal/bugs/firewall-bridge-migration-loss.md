@@ -1,6 +1,6 @@
 # A guest behind a firewall bridge loses the frames of a migration's downtime
 
-Status: fixed. Found by an independent tester of adopted hosts.
+Status: fixed. Found by an independent model tester of adopted hosts.
 
 Severity 2. Promises: MV1, AD19.
 

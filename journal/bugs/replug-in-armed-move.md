@@ -1,6 +1,6 @@
 # A NIC that is plugged again during an armed move stays blocked
 
-Status: fixed. Found by an independent tester of adopted hosts.
+Status: fixed. Found by an independent model tester of adopted hosts.
 
 Severity 2. Promises: AD14, AD5.
 
