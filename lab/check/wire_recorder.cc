@@ -129,6 +129,23 @@ std::optional<TunnelPacket> parse_tunnel_packet(Bytes payload, bool is_geneve) {
   return packet;
 }
 
+/// The layout is that of docs/protocol.md.
+std::optional<records::Segment> parse_segment(Bytes control_frame) {
+  constexpr uint8_t kSegmentType = 72;
+  constexpr size_t kTypeOffset = 15;
+  constexpr size_t kPayloadOffset = 67;
+  if (control_frame.size() < kPayloadOffset || control_frame[kTypeOffset] != kSegmentType) {
+    return std::nullopt;
+  }
+  const auto size = load_big_endian<uint16_t>(&control_frame[kPayloadOffset - sizeof(uint16_t)]);
+  records::Segment segment;
+  if (kPayloadOffset + size > control_frame.size() ||
+      !segment.ParseFromArray(control_frame.data() + kPayloadOffset, size)) {
+    return std::nullopt;
+  }
+  return segment;
+}
+
 std::vector<uint32_t> decode_tags(Bytes bytes) {
   std::vector<uint32_t> tags;
   for (size_t offset = 0; offset < bytes.size(); offset += 4) {
@@ -202,30 +219,17 @@ class WireRecorder::Implementation {
                                                    : malformed_packet_count_);
       return;
     }
-    const std::optional<TestHeader> header =
-        traffic::read_test_header(traffic::find_test_payload(packet->frame));
-    if (packet->vni == kManagementVni && !header) {
+    if (packet->vni == kManagementVni &&
+        !traffic::read_test_header(traffic::find_test_payload(packet->frame))) {
       control_packet_count_ += outcome != WireOutcome::kDuplicated;
+      if (const auto segment = parse_segment(packet->frame);
+          segment && outcome == WireOutcome::kDelivered) {
+        add_segment(path, *segment, time);
+      }
       return;
     }
-    tenant_packet_counts_[path.is_geneve] += outcome != WireOutcome::kDuplicated;
-    if (packet->is_numbered) {
-      record_numbered_packet(path, time);
-    }
-    const TrackKey key = {path,
-                          header ? header->channel : 0,
-                          packet->vni,
-                          outcome,
-                          static_cast<wire::Ecn>(ip_packet[1] & wire::kEcnMask),
-                          traffic::get_ecn(packet->frame),
-                          compute_tag_digest(packet->tags)};
-    if (header) {
-      record_frame(key, *header, packet->tags, time);
-    } else if ((traffic::get_fragment_field(packet->frame) & wire::kFragmentOffsetMask) != 0 &&
-               outcome != WireOutcome::kDuplicated &&
-               (outcome != WireOutcome::kDelivered || key.inner_ecn != key.outer_ecn)) {
-      record_later_fragment(key, *packet, time);
-    }
+    record_tenant_packet(path, *packet, static_cast<wire::Ecn>(ip_packet[1] & wire::kEcnMask),
+                         outcome, time);
   }
 
   void add_lateness(Nanoseconds lateness, int64_t monotonic_ns) {
@@ -272,6 +276,52 @@ class WireRecorder::Implementation {
   }
 
  private:
+  /// A sender without a lease repeats a packet in control messages.
+  void add_segment(const PathKey& path, const records::Segment& segment, Nanoseconds time) {
+    std::vector<uint8_t>& payload = partial_payloads_[path];
+    if (segment.offset() != payload.size()) {
+      payload.clear();
+      if (segment.offset() != 0) {
+        return;
+      }
+    }
+    payload.insert(payload.end(), segment.data().begin(), segment.data().end());
+    if (payload.size() < segment.packet_size()) {
+      return;
+    }
+    if (const auto packet = parse_tunnel_packet(payload, path.is_geneve)) {
+      record_tenant_packet(path, *packet, static_cast<wire::Ecn>(segment.ecn() & wire::kEcnMask),
+                           WireOutcome::kDelivered, time);
+    } else {
+      ++malformed_packet_count_;
+    }
+    partial_payloads_.erase(path);
+  }
+
+  void record_tenant_packet(const PathKey& path, const TunnelPacket& packet, wire::Ecn outer_ecn,
+                            WireOutcome outcome, Nanoseconds time) {
+    const std::optional<TestHeader> header =
+        traffic::read_test_header(traffic::find_test_payload(packet.frame));
+    tenant_packet_counts_[path.is_geneve] += outcome != WireOutcome::kDuplicated;
+    if (packet.is_numbered) {
+      record_numbered_packet(path, time);
+    }
+    const TrackKey key = {path,
+                          header ? header->channel : 0,
+                          packet.vni,
+                          outcome,
+                          outer_ecn,
+                          traffic::get_ecn(packet.frame),
+                          compute_tag_digest(packet.tags)};
+    if (header) {
+      record_frame(key, *header, packet.tags, time);
+    } else if ((traffic::get_fragment_field(packet.frame) & wire::kFragmentOffsetMask) != 0 &&
+               outcome != WireOutcome::kDuplicated &&
+               (outcome != WireOutcome::kDelivered || key.inner_ecn != key.outer_ecn)) {
+      record_later_fragment(key, packet, time);
+    }
+  }
+
   void record_numbered_packet(const PathKey& path, Nanoseconds time) {
     records::NumberedPackets& packets =
         numbered_packets_[{path.destination_address, path.is_geneve, time / traffic::kSecond}];
@@ -333,6 +383,7 @@ class WireRecorder::Implementation {
   Nanoseconds clock_offset_;
   uint32_t nominal_mtu_;
   absl::flat_hash_map<TrackKey, Track> tracks_;
+  absl::flat_hash_map<PathKey, std::vector<uint8_t>> partial_payloads_;
   absl::flat_hash_map<PathKey, std::vector<records::MtuSpan>> mtu_spans_;
   /// By destination address, whether the format is Geneve, and second.
   absl::flat_hash_map<std::tuple<uint32_t, bool, int64_t>, records::NumberedPackets>

@@ -985,6 +985,21 @@ TEST_F(DeliveryPromise, DamagedTestHeaderIsCorruptionAndLoss) {
             (Counts{{"corrupted", 1}, {"unexplained_loss", 1}}));
 }
 
+TEST_F(FormatPromise, TagsOfAFrameInSegmentsAreChecked) {
+  const auto send_in_segments = [](const std::optional<Tags>& tags) {
+    return [=](Frame& frame) {
+      frame.format = kGeneve;
+      if (frame.sequence == 5) {
+        frame.crossings = {};
+        frame.is_segmented = true;
+        frame.tags = tags.value_or(frame.tags);
+      }
+    };
+  };
+  EXPECT_EQ(judge(send_in_segments(std::nullopt)), Counts());
+  EXPECT_EQ(judge(send_in_segments(Tags{8})), (Counts{{"wrong_tag", 1}}));
+}
+
 TEST_F(FormatPromise, WrongMissingAndStaleTagsAreReported) {
   const auto send_tags_from = [](double start_s, const Tags& tags) {
     return [=](Frame& frame) {

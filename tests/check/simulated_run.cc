@@ -1,6 +1,7 @@
 #include "tests/check/simulated_run.h"
 
 #include "lab/traffic/frame_builder.h"
+#include "wire/control_message.h"
 
 namespace overlay::check {
 namespace {
@@ -31,6 +32,27 @@ std::vector<uint8_t> encapsulate(const Plan& plan, const Frame& frame,
   }
   std::ranges::copy(frame.bytes, output);
   return packet;
+}
+
+std::vector<std::vector<uint8_t>> encapsulate_segments(const Plan& plan, const Frame& frame) {
+  const std::vector<uint8_t> packet = encapsulate(plan, frame);
+  const wire::Bytes payload = wire::Bytes(packet).subspan(28);
+  std::vector<std::vector<uint8_t>> packets;
+  for (const size_t offset : {0, 20}) {
+    records::Segment segment;
+    segment.set_offset(offset);
+    segment.set_packet_size(payload.size());
+    segment.set_data(&payload[offset], offset == 0 ? 20 : payload.size() - offset);
+    const std::string data = segment.SerializeAsString();
+    Frame message = frame;
+    message.vni = 0xFFFFFF;
+    message.bytes.resize(1500);
+    message.bytes.resize(wire::encode_control_frame(
+        {.type = wire::MessageType{72}, .payload = {data.begin(), data.end()}}, 1, 2, {},
+        message.bytes));
+    packets.push_back(encapsulate(plan, message));
+  }
+  return packets;
 }
 
 std::string format_too_big_event(const Plan& plan, const Frame& frame, uint32_t mtu) {
@@ -125,6 +147,12 @@ SimulatedRun::Counts SimulatedRun::judge(const std::function<void(Frame&)>& trea
           fragment.bytes = frame.dropped_fragment;
           source_recorder.record_packet(encapsulate(plan, fragment), WireOutcome::kDroppedByRule,
                                         frame.send_time + frame.wire_delay);
+        }
+        if (frame.is_segmented) {
+          for (const std::vector<uint8_t>& packet : encapsulate_segments(plan, frame)) {
+            destination_recorder.record_packet(packet, WireOutcome::kDelivered,
+                                               frame.send_time + frame.wire_delay);
+          }
         }
         for (const WireOutcome outcome : frame.crossings) {
           source_recorder.record_path_mtu(encapsulate(plan, frame), frame.path_mtu,

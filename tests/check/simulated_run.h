@@ -48,6 +48,8 @@ struct Frame {
   std::optional<Nanoseconds> relay_delay;
   /// Another VM's copy of a broadcast is relayed on this hop.
   std::optional<Hop> other_copy_hop;
+  /// The sender also repeats the frame in two control messages.
+  bool is_segmented = false;
   uint32_t vxlan_flags = 0x08000000;
   int delivery_count = 1;
   /// The MTU of a too-big event for the sender.
