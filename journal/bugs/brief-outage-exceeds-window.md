@@ -6,7 +6,7 @@ Status: fixed, except for [an outage that ends before a reply is overdue](distan
 
 **Cause:** a number has 13 bits, so a distance over 4,095 counts as an earlier number. The sender paused only after 110 ms of silence, however many frames were unacknowledged.
 
-**Fix:** a path with 3,071 unacknowledged frames pauses as soon as a reply is overdue, if the hold pool has room for four times their size. A path also pauses when its receiver requests 128 or more frames that are 2,048 behind the newest.
+**Fix:** at a round trip under 20 ms, a path with 3,071 unacknowledged frames pauses as soon as a reply is overdue, if the hold pool has room for four times their size. A path also pauses when its receiver requests 128 consecutive frames that are 2,048 behind the newest.
 
 **Not built:** a plain send window. It would limit a healthy path to 4,095 frames in each round trip, and drop the rest from the hold pool.
 

@@ -5,7 +5,7 @@ Status: open. Severity 2. What remains of [brief-outage-exceeds-window](brief-ou
 **How it shows:** one flow of 60,000 frames/s at a round trip of 60 ms loses the frames of an outage of 90 ms. By calculation, a near pair needs over 100,000 frames/s on one path.
 The end of a detour reorders frames for the same reason.
 
-**Cause:** the sender notices an outage after up to 20 ms, plus two round trips or 20 ms. A receiver takes a distance over 4,095 for an earlier number.
+**Cause:** the sender notices an outage after up to 20 ms, plus two round trips or 20 ms. From a round trip of 20 ms it [does not pause early](steady-loss-builds-backlog.md). A receiver takes a distance over 4,095 for an earlier number.
 
 **Considered, not built:** the receiver could count positions from its newest packet, and the sender could name the missing multiple of 8,191. Beyond a span of 4,095, a late original
 cannot be told from a new frame, so that would turn the reordering at a detour's end into repeated frames. The headers have no further bits that both formats reserve.

@@ -233,9 +233,10 @@ void HeaderLog::finish_audit(HeaderRecordPool& pool, protocol::Time now,
     }
   }
   for (const HeaderRecord* record = head_; record != end; record = record->next) {
-    if (!record->is_received && (std::max(record->sent_at, record->retransmitted_at) >
-                                     std::max(audit->unknown_until, audit->receiver_started_at) ||
-                                 audit->measurement.is_exceeded_by(*record))) {
+    const bool expects_receipt =
+        record->sent_at > audit->unknown_until &&
+        std::max(record->sent_at, record->retransmitted_at) > audit->receiver_started_at;
+    if (!record->is_received && (expects_receipt || audit->measurement.is_exceeded_by(*record))) {
       on_loss(*record, audit->measurement);
     }
   }

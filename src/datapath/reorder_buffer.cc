@@ -502,7 +502,10 @@ void ReorderBuffer::answer_request(Peer& peer, paths::Retransmission request) {
         .expires_at = context_.now + std::min(latest_round_trip, kMaxAnswerInterval),
         .first_number = request.first_number(),
         .frame_count = request.offsets().empty() ? 1 : *request.offsets().rbegin() + 1};
-    if (request.offsets_size() >= kMaxRequestedFrameCount) {
+    // Scattered frames are a steady loss, which a pause would turn into a growing backlog.
+    if (request.offsets_size() >= kMaxRequestedFrameCount &&
+        request.offsets(kMaxRequestedFrameCount - 1) - request.offsets(0) <
+            kMaxRequestedFrameCount) {
       peer.on_long_gap(request.path(), request.first_number());
     }
   }

@@ -299,7 +299,9 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
     paused_paths_ = 0;
   } else if (session.is_silent(kPathTimeout, now)) {
     paused_paths_ = kAllPaths;
-  } else if (!session.is_peer_overloaded() && session.is_silent(kFullWindowTimeout, now)) {
+  } else if (!session.is_peer_overloaded() && session.is_silent(kFullWindowTimeout, now) &&
+             session.get_round_trip().get_latest() < kFullWindowTimeout) {
+    // A distant pair's window is nearly full without an outage, so each lost reply would pause it.
     paused_paths_ |= demand.full_window_paths;
   }
   Changes changes;
