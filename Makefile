@@ -9,7 +9,8 @@ CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache $(CMAKE_OPT
 TEST_JOBS ?= $(shell echo $$(($(JOBS) < 12 ? $(JOBS) : 12)))
 CTEST = ctest --output-on-failure --no-tests=error --parallel $(TEST_JOBS)
 
-.PHONY: all build clean configure demo dependencies format fuzz lint test test-asan test-third-format test-tsan test-upgrades
+.PHONY: all build clean configure demo dependencies format fuzz lint test test-asan test-isolation \
+  test-regression test-third-format test-tsan test-upgrades
 
 all: build
 
@@ -32,10 +33,20 @@ test: build
 	scripts/install-dependencies lab test
 	$(CTEST) --test-dir $(BUILD_DIRECTORY)
 
-# Upgrades from releases 0.2.0 and 0.3.0, which it builds once.
+# Upgrades from release 0.4.0, which it builds once.
 test-upgrades: build
 	scripts/install-dependencies lab test
 	$(CTEST) --test-dir $(BUILD_DIRECTORY) --build-config Extended --label-regex upgrade
+
+# The guards against a leak or a bypassed rule that `make test` leaves out.
+test-isolation: build
+	scripts/install-dependencies lab test
+	$(CTEST) --test-dir $(BUILD_DIRECTORY) --build-config Extended --label-regex isolation
+
+# Every regression script, with and without --control.
+test-regression: build
+	scripts/install-dependencies lab test
+	$(CTEST) --test-dir $(BUILD_DIRECTORY) --build-config Extended --label-regex regression
 
 # A second cutover, to a test codec. It builds the programs once more.
 test-third-format: build

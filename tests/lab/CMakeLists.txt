@@ -10,10 +10,10 @@ add_lab_pytest(machines unit)
 add_lab_pytest(disks system)
 add_lab_pytest(commands system PROCESSORS 2)
 
-# add_scenario_test(NAME [EXTENDED] [SUFFIX TEXT] [OPTIONS ...]). An EXTENDED one needs `ctest -C Extended`.
+# add_scenario_test(NAME [EXTENDED] [OPTIONS ...]). An EXTENDED one needs `ctest -C Extended`.
 function(add_scenario_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 scenario EXTENDED SUFFIX OPTIONS)
-  set(test_name scenario_${name}${scenario_SUFFIX})
+  cmake_parse_arguments(PARSE_ARGV 1 scenario EXTENDED "" OPTIONS)
+  set(test_name scenario_${name})
   if(scenario_EXTENDED)
     set(configurations CONFIGURATIONS Extended)
   endif()
@@ -36,23 +36,17 @@ foreach(name host-faults downgrade underlay-faults mtu forgery random-faults siz
   add_scenario_test(${name} EXTENDED)
 endforeach()
 
-# add_upgrade_tests(COMMIT FIXTURE DIRECTORY SUFFIX SCENARIO...): the release is built once from the
-# repository's history.
-function(add_upgrade_tests commit fixture directory suffix)
-  add_test(NAME build_${fixture} CONFIGURATIONS Extended
-    COMMAND ${PROJECT_SOURCE_DIR}/scripts/build-release ${commit} ${directory})
-  set_tests_properties(build_${fixture} PROPERTIES FIXTURES_SETUP ${fixture} RUN_SERIAL TRUE TIMEOUT 3600)
-  foreach(name IN LISTS ARGN)
-    add_scenario_test(${name} EXTENDED SUFFIX "${suffix}" OPTIONS --previous-release ${directory}/bin)
-    set_tests_properties(scenario_${name}${suffix} PROPERTIES
-      FIXTURES_REQUIRED ${fixture} LABELS "system;scenario;upgrade")
-  endforeach()
-endfunction()
-
-add_upgrade_tests(4fbdbdc previous_release ${PROJECT_BINARY_DIR}/previous-release ""
-  adopt-previous-release mixed-releases mixed-witnesses move-previous-release)
-add_upgrade_tests(a748316 release_0.3.0 ${PROJECT_BINARY_DIR}/release-0.3.0 -0.3.0
-  adopt-previous-release mixed-releases mixed-witnesses)
+# Release 0.4.0 is built once from the repository's history.
+set(previous_release_directory ${PROJECT_BINARY_DIR}/previous-release)
+add_test(NAME build_previous_release CONFIGURATIONS Extended
+  COMMAND ${PROJECT_SOURCE_DIR}/scripts/build-release 90cc6a2 ${previous_release_directory})
+set_tests_properties(build_previous_release PROPERTIES
+  FIXTURES_SETUP previous_release RUN_SERIAL TRUE TIMEOUT 3600)
+foreach(name adopt-previous-release mixed-releases mixed-witnesses)
+  add_scenario_test(${name} EXTENDED OPTIONS --previous-release ${previous_release_directory}/bin)
+  set_tests_properties(scenario_${name} PROPERTIES
+    FIXTURES_REQUIRED previous_release LABELS "system;scenario;upgrade")
+endforeach()
 
 add_scenario_test(broadcast-storm EXTENDED OPTIONS --generators 3)
 add_scenario_test(floods EXTENDED OPTIONS --generators 4 --fabric-threads 2 --workers 2)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A gateway's frames must arrive while fewer than 4,096 of its addresses are active in a second.
 
-h1 runs release 0.3.0, from RELEASE_0_3_0, and has the gateway of a network with rules. The gateway
+h1 runs $PREVIOUS_RELEASE and has the gateway of a network with rules. The gateway
 sends one frame from each of 4,600 addresses, 400 a second. --control repeats 2,000 addresses.
 """
 
@@ -22,7 +22,7 @@ def run_test(is_control):
     fleet = Fleet(2, [format_vm(1, 1, extra_lines="is_gateway = true"), format_vm(2, 2)],
                   config_lines="workers = 1",
                   network_lines='rules = [{ action = "deny", source_tag = 7 }]')
-    fleet.start_host(1, program=f"{os.environ['RELEASE_0_3_0']}/overlayd")
+    fleet.start_host(1, program=f"{os.environ['PREVIOUS_RELEASE']}/overlayd")
     fleet.start_host(2)
     fleet.run_overlayctl("wait")
     run_command(f"ip link set tap1 txqueuelen {FRAME_COUNT}", "h1")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """B3: a gateway's flow from an unlisted address must keep its order across a format switch.
 
-h1 runs release 0.3.0, from RELEASE_0_3_0, and has the gateway of a network with rules. h2 misses
+h1 runs $PREVIOUS_RELEASE and has the gateway of a network with rules. h2 misses
 the addition of an unrelated VM for about 2 s, so it holds the first frames of a new address.
 Meanwhile h1 switches to Geneve or, with --handover, is upgraded. --control omits that step.
 """
@@ -22,7 +22,7 @@ BURST_SIZE = 20
 def run_test(is_control):
     fleet = Fleet(3, [format_vm(1, 1, extra_lines="is_gateway = true"), format_vm(2, 2)],
                   network_lines='rules = [{ action = "deny", source_tag = 7 }]')
-    fleet.start_host(1, program=f"{os.environ['RELEASE_0_3_0']}/overlayd")
+    fleet.start_host(1, program=f"{os.environ['PREVIOUS_RELEASE']}/overlayd")
     fleet.start_host(2)
     fleet.start_host(3)
     fleet.run_overlayctl("stage expanded --all --wait")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A guest on a macvlan device above the bridge of its TAP device must survive the upgrade.
 
-h1 starts with $RELEASE_0_3_0 and hands over to the current release. --control connects the guest
+h1 starts with $PREVIOUS_RELEASE and hands over to the current release. --control connects the guest
 to the bridge with a veth pair instead.
 """
 
@@ -14,7 +14,7 @@ from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, get_
 
 def run_test(is_control):
     fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
-    fleet.start_host(1, program=os.path.abspath(os.environ["RELEASE_0_3_0"]) + "/overlayd")
+    fleet.start_host(1, program=os.path.abspath(os.environ["PREVIOUS_RELEASE"]) + "/overlayd")
     fleet.start_host(2)
     fleet.attach_guest(2, 2)
     run_command("ip netns add vm1")
@@ -25,7 +25,7 @@ def run_test(is_control):
     run_command(f"ip link set eth0 address {get_vm_mac(1)} up; "
                 "ip address add 10.0.0.1/24 dev eth0", "vm1")
     if count_ping_replies(2, 1) == 0:
-        raise SetupError("vm2 does not reach vm1 under release 0.3.0")
+        raise SetupError("vm2 does not reach vm1 under the previous release")
     fleet.hand_over_host(1)
     time.sleep(2)
     reply_count = count_ping_replies(2, 1, 10)

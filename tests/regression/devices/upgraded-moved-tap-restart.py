@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A TAP device that was moved into its guest under 0.3.0 must survive a handover and a restart.
+"""A TAP device that was moved into its guest before an upgrade must survive it and a restart.
 
 The script plays systemd's descriptor store (FileDescriptorStoreMax= of the shipped unit), as
 tests/daemon/test_port_identity.py does. --control starts with the current release instead of
-$RELEASE_0_3_0.
+$PREVIOUS_RELEASE.
 """
 
 import os
@@ -20,7 +20,7 @@ LISTEN_SCRIPT = 'exec 3<&0; LISTEN_PID=$$ LISTEN_FDS=1 LISTEN_FDNAMES=$0 exec "$
 
 def run_test(is_control):
     fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
-    first_release = BIN_DIRECTORY if is_control else os.path.abspath(os.environ["RELEASE_0_3_0"])
+    first_release = BIN_DIRECTORY if is_control else os.path.abspath(os.environ["PREVIOUS_RELEASE"])
     fleet.start_host(1, program=f"{first_release}/overlayd")
     fleet.start_host(2)
     fleet.attach_guest(1, 1, moves_device=True)

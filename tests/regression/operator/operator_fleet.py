@@ -16,7 +16,6 @@ import urllib.request
 from pathlib import Path
 
 CURRENT_RELEASE = Path(os.environ.get("OVERLAY_BIN_DIRECTORY", "build/bin")).absolute()
-PREVIOUS_RELEASE = Path(os.environ.get("PREVIOUS_RELEASE", "previous-release-is-not-set"))
 IS_CONTROL = "--control" in sys.argv
 CONTROLLER_ADDRESS = "10.77.0.250"
 CLONE_NEWNET = 0x40000000

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
-"""K18: tag rules must judge a shared or unlisted address by its real sender on a 0.3.0 host.
+"""K18: tag rules must judge a shared or unlisted address by its real sender before its upgrade.
 
-h0 runs release 0.3.0, from RELEASE_0_3_0. In network red, `denied` sends from an address that it
+h0 runs $PREVIOUS_RELEASE. In network red, `denied` sends from an address that it
 shares with `allowed`. In network blue, which allows only the gateway's tag, `worker` is added
 beside the gateway while h1 reaches no controller. The gateway's own frames from an unlisted address
 must all arrive. With --control, h0 runs the current release.
@@ -26,7 +26,7 @@ NETWORKS = {
 class MixedCluster(Cluster):
     def start_node(self, name, program="overlayd", **options):
         if name == "h0" and "--control" not in sys.argv:
-            program = Path(os.environ["RELEASE_0_3_0"]).resolve() / program
+            program = Path(os.environ["PREVIOUS_RELEASE"]).resolve() / program
         return super().start_node(name, program, **options)
 
 

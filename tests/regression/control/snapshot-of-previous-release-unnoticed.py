@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After the restore of a snapshot from before the upgrade, `export` must not print it (BK1, BK2).
 
-The snapshot is taken under controllers of 0.3.0. After their upgrade a VM is added. The control
+The snapshot is taken under the previous release. After their upgrade a VM is added. The control
 plane is rebuilt from the snapshot, and an export job runs before the hosts reach it. With
 --control, the snapshot is taken just after the upgrade.
 """
@@ -14,7 +14,7 @@ from control_fleet import format_host, format_network, run_test
 def test_restore(fleet, is_control):
     fleet.start_etcd()
     fleet.controllers[0] = fleet.start_process("controller-0", [
-        os.environ["RELEASE_0_3_0"] + "/overlay-controller", "--listen", "0.0.0.0:7400",
+        os.environ["PREVIOUS_RELEASE"] + "/overlay-controller", "--listen", "0.0.0.0:7400",
         "--credentials", fleet.credentials / "controller", f"--etcd={fleet.etcd_endpoints[0]}"])
     fleet.apply_inventory(format_host("h1", 1) + format_host("h2", 2) + format_network("shop", 100))
     for number in (1, 2):
