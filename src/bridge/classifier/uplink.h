@@ -1,0 +1,146 @@
+// The ingress of an uplink, which gives VXLAN packets to overlayd or to the kernel.
+#pragma once
+
+#include "bridge/classifier/holds.h"
+#include "wire/arrival_epoch.h"
+
+#pragma clang attribute push([[gnu::always_inline]], apply_to = function)
+namespace overlay::bridge::bpf {
+
+inline bool has_segmenter_mark(const __sk_buff* skb) {
+  return (skb->mark & ~(kCountedFlag | kMergedFlag | kSlotMask)) == kSegmenterMark;
+}
+
+/// True if GRO or a sender behind a veth pair has made one inner packet of several. The datagrams
+/// of outer UDP segmentation each have their own inner header, and overlayd's socket splits those.
+inline bool is_merged_inside_tunnel(const __sk_buff* skb, uint32_t frame_offset) {
+  if (skb->gso_size == 0) {
+    return false;
+  }
+  alignas(8) uint8_t frame[kEthernetHeaderSize + 6];
+  load_bytes(skb, frame_offset, frame, sizeof frame);
+  const uint8_t* ip = frame + kEthernetHeaderSize;
+  const auto ether_type = load_big_endian<uint16_t>(ip - 2);
+  const uint32_t ip_size = skb->len - frame_offset - kEthernetHeaderSize;
+  if (ether_type == kEtherTypeIpv4) {
+    return load_big_endian<uint16_t>(ip + 2) == ip_size;
+  }
+  return ether_type != kEtherTypeIpv6 ||
+         load_big_endian<uint16_t>(ip + 4) + kIpv6HeaderSize == ip_size;
+}
+
+/// A UDP socket gets neither the segment size nor the unfinished checksum of an inner packet, so
+/// those packets first cross the segmenter: a veth pair without offloads. An unmanaged peer's
+/// checksum can be unfinished in any packet. A managed peer's packets follow a merged one to keep
+/// the order.
+inline uint32_t select_segmenter_mark(const __sk_buff* skb, State& state, uint16_t source_port,
+                                      uint32_t frame_offset, uint32_t packet_count) {
+  const bool is_merged = is_merged_inside_tunnel(skb, frame_offset);
+  const uint32_t mark = kSegmenterMark | (is_merged ? kMergedFlag : 0);
+  if (!is_lane_port(source_port)) {
+    return mark;
+  }
+  if (!is_merged && state.segmenter_packet_count <= 0) {
+    return 0;
+  }
+  const uint64_t merged_packet_time_ns = state.merged_packet_time_ns;
+  const uint64_t now = get_time_ns();
+  if (now > merged_packet_time_ns + kSegmenterTimeoutNs) {
+    state.segmenter_packet_count = 0;
+  }
+  if (is_merged) {
+    state.merged_packet_time_ns = now;
+  }
+  __sync_fetch_and_add(&state.segmenter_packet_count, packet_count);
+  return mark | kCountedFlag;
+}
+
+/// `tunnel` is a packet's UDP and VXLAN headers.
+inline bool is_control_message(const uint8_t* tunnel) {
+  return load_big_endian<uint32_t>(tunnel + 12) >> 8 == kManagementVni;
+}
+
+/// `ip` is the outer IPv4 header, and `tunnel` the UDP and VXLAN headers of a tenant packet.
+inline void track_peer_owner(State& state, const uint8_t* ip, const uint8_t* tunnel) {
+  // A kernel with a wide ip_local_port_range uses the lanes' ports too, but by default without DF.
+  const bool is_from_daemon = is_lane_port(load_big_endian<uint16_t>(tunnel)) &&
+                              (load_big_endian<uint16_t>(ip + 6) & kDontFragment) != 0;
+  const SteeringOwner owner = is_from_daemon ? kOwnerDaemon : kOwnerKernel;
+  const auto peer = load_big_endian<Ipv4Address>(ip + 12);
+  const SteeringOwner* previous = find_value(peer_map, peer);
+  if (previous != nullptr && *previous == owner) {
+    return;
+  }
+  // A peer's first packet follows none, so it need not make the workers wait. The count is first,
+  // so that a CPU that sees the new owner also sees the new epoch.
+  if (previous != nullptr) {
+    __sync_fetch_and_add(&state.peer_change_count, 1);
+  }
+  set_value(peer_map, peer, owner);
+}
+
+/// Writes the arrival epoch and overlayd's UDP port.
+inline int send_to_daemon(__sk_buff* skb, State& state, uint32_t udp_offset, const uint8_t* ip,
+                          const uint8_t* tunnel) {
+  if (!is_control_message(tunnel)) {
+    track_peer_owner(state, ip, tunnel);
+  }
+  const auto old_word = load_big_endian<uint32_t>(tunnel + kUdpHeaderSize);
+  const auto word = swap_big_endian<uint32_t>((old_word & ~kArrivalEpochMask) |
+                                              make_arrival_epoch(state.peer_change_count));
+  replace_l4_checksum(skb, udp_offset + 6, swap_big_endian(old_word), word,
+                      BPF_F_MARK_MANGLED_0 | sizeof word);
+  store_bytes(skb, udp_offset + kUdpHeaderSize, &word, sizeof word, 0);
+  const auto port = swap_big_endian<uint16_t>(state.receive_port);
+  replace_l4_checksum(skb, udp_offset + 6, swap_big_endian(kVxlanUdpPort), port,
+                      BPF_F_MARK_MANGLED_0 | sizeof port);
+  store_bytes(skb, udp_offset + 2, &port, sizeof port, 0);
+  return kContinue;
+}
+
+inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& device) {
+  alignas(8) uint8_t ip[kIpv4HeaderSize];
+  if (skb->protocol != swap_big_endian(kEtherTypeIpv4) ||
+      load_bytes(skb, kEthernetHeaderSize, ip, sizeof ip) != 0 || ip[9] != kProtocolUdp ||
+      load_big_endian<uint32_t>(ip + 16) != state.host_address ||
+      (load_big_endian<uint16_t>(ip + 6) & kFragmentOffsetMask) != 0) {
+    return kContinue;
+  }
+  const uint32_t udp_offset = kEthernetHeaderSize + (ip[0] & 0x0f) * 4;
+  alignas(8) uint8_t tunnel[kUdpHeaderSize + 8];
+  if (load_bytes(skb, udp_offset, tunnel, sizeof tunnel) != 0 ||
+      load_big_endian<uint16_t>(tunnel + 2) != kVxlanUdpPort) {
+    return kContinue;
+  }
+  if (has_segmenter_mark(skb)) {
+    if ((skb->mark & kCountedFlag) != 0 && state.segmenter_packet_count > 0) {
+      __sync_fetch_and_add(&state.segmenter_packet_count, -1);
+    }
+    // GRO has verified the outer checksums, and Linux 6.1 gives the segments wrong ones.
+    if ((skb->mark & kMergedFlag) != 0) {
+      const uint16_t no_checksum = 0;
+      store_bytes(skb, udp_offset + 6, &no_checksum, sizeof no_checksum, 0);
+    }
+    skb->mark = 0;
+    return send_to_daemon(skb, state, udp_offset, ip, tunnel);
+  }
+  // Control messages always reach overlayd: it may need a lease in order to flush its frames.
+  const bool is_control = is_control_message(tunnel);
+  const uint32_t packet_count = skb->gso_size != 0 && skb->gso_segs != 0 ? skb->gso_segs : 1;
+  if (!is_control && !consume_released_mark_on_ingress(skb, state) &&
+      claim_hold(state, packet_count)) {
+    return hold_packet(skb, state, device.slot);
+  }
+  if (!is_control && state.owner == kOwnerKernel) {
+    return kContinue;
+  }
+  if (const uint32_t mark = select_segmenter_mark(skb, state, load_big_endian<uint16_t>(tunnel),
+                                                  udp_offset + sizeof tunnel, packet_count)) {
+    skb->mark = mark | device.slot;
+    return redirect_packet(state.segmenter_ifindex, 0);
+  }
+  return send_to_daemon(skb, state, udp_offset, ip, tunnel);
+}
+
+}  // namespace overlay::bridge::bpf
+#pragma clang attribute pop
