@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/if_bridge.h>
-#include <linux/if_link.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
@@ -16,7 +14,6 @@
 #include "adopt/fdb_sync.h"
 #include "adopt/path_spread.h"
 #include "adopt/preconditions.h"
-#include "adopt/previous_classifier.h"
 #include "adopt/uplink_check.h"
 #include "bridge/port_binder.h"
 #include "common/file.h"
@@ -56,6 +53,12 @@ void check_writable(const fs::path& state_directory) {
   }
 }
 
+void refuse_obsolete_classifier() {
+  if (const std::optional<std::string> problem = bridge::find_obsolete_classifier()) {
+    throw RefusalError(*problem);
+  }
+}
+
 class Adoption {
  public:
   Adoption(const HostView& view, const AdoptionOptions& options)
@@ -63,8 +66,8 @@ class Adoption {
         options_(options),
         lock_(acquire_host_lock()),
         links_(netlink_.list_links()),
-        steering_(Steering::find_classifier()),
-        previous_(PreviousClassifier::find_attached(links_)) {
+        steering_(Steering::find_classifier()) {
+    refuse_obsolete_classifier();
     get_address_holder(links_, view.address);
   }
 
@@ -107,13 +110,7 @@ class Adoption {
       }
       throw;
     }
-    if (previous_) {
-      previous_->deactivate();
-    }
     bridge::save_adoption_record(state_directory, record);
-    if (previous_) {
-      PreviousClassifier::detach_from_devices(links_);
-    }
     for (const std::string& problem : daemon.bind_ports()) {
       spdlog::warn("{}", problem);
     }
@@ -122,9 +119,6 @@ class Adoption {
   }
 
   std::optional<OwnerChangeResult> hand_back_host() {
-    if (previous_) {
-      throw RefusalError("release 0.2.0 adopted this host; run take-over first");
-    }
     networks_ = read_usable_networks(netlink_, links_);
     std::vector<std::string> problems = list_hand_back_problems(view_, networks_);
     std::optional<fs::path> state_directory;
@@ -155,7 +149,7 @@ class Adoption {
     }
     synchronize_entries(netlink_, view_, /*removes_foreign_entries=*/was_adopted);
     // An overlayd that started before the record was removed has installed a new classifier.
-    if (is_daemon_owner(netlink_.list_links())) {
+    if (is_daemon_owner()) {
       throw std::runtime_error("overlayd has started meanwhile and has the traffic; retry");
     }
     return result;
@@ -180,7 +174,7 @@ class Adoption {
                                    options_.paths.config_file.string()));
   }
 
-  /// A repeated command keeps the uplinks of the first, also if that was of release 0.2.0.
+  /// A repeated command keeps the uplinks of the first.
   AdoptionRecord select_record(const std::optional<AdoptionRecord>& saved_record) const {
     AdoptionRecord record = options_.record;
     if (saved_record) {
@@ -190,30 +184,19 @@ class Adoption {
     if (record.uplink_names.empty() && saved_record) {
       record.uplink_names = saved_record->uplink_names;
     }
-    if (record.uplink_names.empty() && previous_ &&
-        previous_->get_uplink_names() !=
-            std::vector{get_address_holder(links_, view_.address).name}) {
-      record.uplink_names = previous_->get_uplink_names();
-    }
     if (steering_) {
       record.hook_type = static_cast<bridge::HookType>(steering_->get_state().hook_type);
-    } else if (previous_) {
-      record.hook_type = previous_->get_hook_type();
     }
     return record;
   }
 
   TakeOverContext make_context(const LiveDaemon& daemon) {
-    TakeOverContext context{.netlink = netlink_,
-                            .view = view_,
-                            .links = links_,
-                            .underlay_mtu = daemon.underlay_mtu,
-                            .has_dscp_classes = daemon.has_dscp_classes,
-                            .ignored_macs = options_.ignored_macs};
-    if (previous_ && previous_->is_active()) {
-      context.previous_guest_ports = previous_->get_guest_ports();
-    }
-    return context;
+    return {.netlink = netlink_,
+            .view = view_,
+            .links = links_,
+            .underlay_mtu = daemon.underlay_mtu,
+            .has_dscp_classes = daemon.has_dscp_classes,
+            .ignored_macs = options_.ignored_macs};
   }
 
   /// Leaves the traffic with its present owner.
@@ -226,9 +209,6 @@ class Adoption {
     steering.get_state().is_being_removed = false;
     steering.get_state().host_address = view_.address;
     steering.get_state().receive_port = daemon.receive_port;
-    if (steering.get_owner() != bridge::kOwnerDaemon && previous_ && previous_->is_active()) {
-      steering.set_owner(bridge::kOwnerPreviousClassifier);
-    }
     if (record.hook_type == bridge::HookType::kClsact &&
         steering.get_owner() == bridge::kOwnerKernel) {
       prepare_clsact_hooks(steering, uplinks);
@@ -245,8 +225,6 @@ class Adoption {
       ifindexes.push_back(network.vxlan_device.ifindex);
       std::ranges::transform(network.guest_ports, std::back_inserter(ifindexes), &Link::ifindex);
     }
-    // An interrupted command of release 0.3.0 leaves programs that cannot hold these packets.
-    steering.update_programs(netlink_);
     Gate gate(netlink_, steering);
     const auto channel = share_hold_queue(options_.paths.runtime_directory, gate.get_descriptor());
     add_clsact_qdiscs(netlink_, steering, gate, ifindexes);
@@ -255,11 +233,6 @@ class Adoption {
   /// The caller reports the failure that has caused this, so a further one is only logged.
   void undo_preparation() {
     try {
-      for (const VxlanNetwork& network : networks_) {
-        if (!network.vxlan_device.is_up) {
-          netlink_.set_link_up(network.vxlan_device.ifindex, false);
-        }
-      }
       remove_classifier();
     } catch (const std::runtime_error& error) {
       spdlog::warn("{}", error.what());
@@ -361,29 +334,7 @@ class Adoption {
     OwnerChange change{.new_owner = bridge::kOwnerDaemon,
                        .flush_old_owner = [](auto) { return true; },
                        .is_new_owner_running = [&] { return daemon.is_running(); }};
-    if (previous_ && steering.get_owner() == bridge::kOwnerPreviousClassifier) {
-      // That release sets the VXLAN devices down, and sends local frames through overlayd.
-      update_tunnel_entries();
-      set_vxlan_devices_up();
-      change.flush_old_owner = std::bind_front(&Adoption::flush_old_owner, this);
-      change.on_owner_changed = [&previous = *previous_] { previous.deactivate(); };
-    }
     return run_owner_change(steering, change);
-  }
-
-  void set_vxlan_devices_up() {
-    for (const VxlanNetwork& network : networks_) {
-      netlink_.set_link_up(network.vxlan_device.ifindex, true);
-    }
-    wait_until(
-        [&] {
-          return std::ranges::all_of(
-              bridge::find_vxlan_networks(netlink_.list_links(), {}), [](const auto& network) {
-                return !network.bridge.is_up || network.vxlan_device.port_settings.get_integer(
-                                                    IFLA_BRPORT_STATE) == BR_STATE_FORWARDING;
-              });
-        },
-        [] { return "the bridges forward to their VXLAN devices"; });
   }
 
   OwnerChangeResult run_owner_change(Steering& steering, OwnerChange change) {
@@ -396,8 +347,6 @@ class Adoption {
             : measure_path_delay_spread(view_.address, change.peers, kMinPathDelaySpread);
     change.path_delay_spread = spread.estimate;
     change.has_unmeasured_path = spread.has_unmeasured_path;
-    steering.get_state().holds_at_guest_ports =
-        steering.get_owner() == bridge::kOwnerPreviousClassifier;
     std::optional<daemon::AdminChannel> channel;
     change.on_hold_queue_created = [&](int hold_queue) {
       channel = share_hold_queue(options_.paths.runtime_directory, hold_queue);
@@ -412,7 +361,6 @@ class Adoption {
   std::vector<Link> links_;
   std::vector<VxlanNetwork> networks_;
   std::optional<Steering> steering_;
-  std::optional<PreviousClassifier> previous_;
 };
 
 }  // namespace
@@ -425,11 +373,10 @@ common::FileDescriptor acquire_host_lock() {
   return lock;
 }
 
-bool is_daemon_owner(std::span<const Link> links) {
+bool is_daemon_owner() {
+  refuse_obsolete_classifier();
   const std::optional<Steering> steering = Steering::find_classifier();
-  const std::optional<PreviousClassifier> previous = PreviousClassifier::find_attached(links);
-  return (steering && steering->get_owner() == bridge::kOwnerDaemon) ||
-         (previous && previous->is_active());
+  return steering && steering->get_owner() == bridge::kOwnerDaemon;
 }
 
 std::optional<OwnerChangeResult> take_over_host(const HostView& view,

@@ -36,8 +36,8 @@ struct AdoptionOptions {
 /// process of an owner change inherits it, so a second command also waits for that.
 common::FileDescriptor acquire_host_lock();
 
-/// True if the classifier of this release or of release 0.2.0 gives the traffic to overlayd.
-bool is_daemon_owner(std::span<const Link> links);
+/// True if the classifier gives the traffic to overlayd.
+bool is_daemon_owner();
 
 /// Each returns no result if the new owner already had the traffic.
 std::optional<OwnerChangeResult> take_over_host(const HostView& view,

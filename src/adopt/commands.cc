@@ -79,14 +79,14 @@ schema::InventorySpec read_inventory(const Arguments& arguments, ctl::api::HeldI
 bool sync_entries(const Arguments& arguments, ctl::api::HeldInventory& held_inventory) {
   Netlink netlink;
   // An adopted host need not have the credentials or the file any more.
-  if (is_daemon_owner(netlink.list_links())) {
+  if (is_daemon_owner()) {
     return false;
   }
   const HostView view =
       build_host_view(read_inventory(arguments, held_inventory), arguments.host_name);
   const common::FileDescriptor lock = acquire_host_lock();
   const std::vector<Link> links = netlink.list_links();
-  if (is_daemon_owner(links)) {
+  if (is_daemon_owner()) {
     return false;
   }
   get_address_holder(links, view.address);
@@ -155,7 +155,7 @@ std::set<uint32_t> list_echo_hosts(const Arguments& arguments) {
   const ctl::api::FleetStatus status = ctl::OperatorClient(arguments.client).get_status();
   std::set<uint32_t> addresses;
   for (const ctl::api::HostState& host : status.hosts()) {
-    if (host.is_managed() && host.is_connected() && !host.software_version().starts_with("0.2.")) {
+    if (host.is_managed() && host.is_connected()) {
       addresses.insert(common::parse_ipv4(host.address()).value_or(0));
     }
   }
@@ -269,12 +269,11 @@ void run_sync(const Arguments& arguments) {
 
 void run_status(const Arguments& arguments) {
   const std::vector<Link> links = Netlink().list_links();
-  const char* owner = is_daemon_owner(links) ? "overlayd" : "kernel";
+  const char* owner = is_daemon_owner() ? "overlayd" : "kernel";
   std::vector<std::string> devices;
   for (const Link& link : links) {
     if (find_program(link.ifindex, bridge::kIngressSite) ||
-        find_program(link.ifindex, bridge::kEgressSite) ||
-        find_program(link.ifindex, bridge::kPreviousSite)) {
+        find_program(link.ifindex, bridge::kEgressSite)) {
       devices.push_back(link.name);
     }
   }

@@ -188,29 +188,6 @@ class NetworkCheck {
   std::vector<std::string>& problems_;
 };
 
-/// That classifier connects a port directly to its relay, so it needs no bridge or VXLAN device.
-void check_previous_ports(std::span<const Link> links, std::span<const int> ifindexes,
-                          std::span<const VxlanNetwork> networks,
-                          std::vector<std::string>& problems) {
-  for (const int ifindex : ifindexes) {
-    const Link& port = *bridge::find_link(links, ifindex);
-    const auto network = std::ranges::find_if(networks, [&](const VxlanNetwork& other) {
-      return other.bridge.ifindex == port.master_ifindex;
-    });
-    if (network == networks.end()) {
-      problems.push_back(fmt::format(
-          "port {} is on no bridge with a VXLAN device, which this release needs", port.name));
-    } else if (!network->bridge.is_up) {
-      problems.push_back(fmt::format("bridge {} of port {} is down, and this release needs it up",
-                                     network->bridge.name, port.name));
-    } else if (port.has_carrier &&
-               port.port_settings.get_integer(IFLA_BRPORT_STATE) != BR_STATE_FORWARDING) {
-      problems.push_back(fmt::format("port {} of bridge {} is not in the state forwarding",
-                                     port.name, network->bridge.name));
-    }
-  }
-}
-
 }  // namespace
 
 std::vector<VxlanNetwork> read_vxlan_networks(Netlink& netlink, std::span<const Link> links) {
@@ -258,17 +235,10 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
     check.check_upper_devices(secondary_addresses);
     check.check_tunnel();
     check.check_guest_ports();
-    if (!context.previous_guest_ports) {
-      check.check_remote_entries();
-    }
+    check.check_remote_entries();
   }
   for (const std::string& name : context.view.moving_vms) {
     problems.push_back(fmt::format("the move of VM {} has not finished", name));
-  }
-  if (context.previous_guest_ports) {
-    // The VXLAN devices are down, so their entries are outdated and without effect.
-    check_previous_ports(context.links, *context.previous_guest_ports, networks, problems);
-    return problems;
   }
   for (const FdbChange& removal : plan_fdb_changes(context.view, networks).foreign_removals) {
     problems.push_back(fmt::format("{} forwards {} to {}, which is not a host in the inventory",

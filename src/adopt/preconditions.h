@@ -28,8 +28,6 @@ struct TakeOverContext {
   uint32_t underlay_mtu;
   bool has_dscp_classes = false;
   std::set<uint64_t> ignored_macs;
-  /// Set while release 0.2.0's classifier has the traffic: the guest ports that it connects.
-  std::optional<std::vector<int>> previous_guest_ports;
 };
 
 /// What the kernel does and overlayd would not.

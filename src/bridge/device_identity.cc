@@ -46,10 +46,6 @@ std::string resolve_relay_name(const schema::Vm& vm) {
       netlink.add_alternative_name(link.ifindex, name);
       return previous_name;
     }
-    // After a return to that release, its classifier uses the second of two relays.
-    if (link.alternative_names.empty() && find_program(link.ifindex, kPreviousSite)) {
-      return previous_name;
-    }
   }
   return is_taken ? primary_name.data() : name;
 }

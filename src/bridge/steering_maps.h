@@ -34,8 +34,6 @@ inline constexpr uint32_t kTransmitHoldMark = 0x4f564c54;
 enum SteeringOwner : uint32_t {
   kOwnerKernel,
   kOwnerDaemon,
-  /// overlayd, through the classifier of release 0.2.0, which runs after this one.
-  kOwnerPreviousClassifier,
 };
 
 enum SteeringRole : uint32_t {
@@ -233,11 +231,10 @@ struct SteeringState {
   uint16_t receive_port;
   /// A HookType.
   uint8_t hook_type;
-  /// During the change from kOwnerPreviousClassifier.
-  bool holds_at_guest_ports;
+  uint8_t unused_byte;
   /// A hand-back is detaching the classifier, so overlayd must not attach it.
   bool is_being_removed;
-  /// Identifies the programs that every device has. 0 in a classifier of release 0.3.0.
+  /// Identifies the programs that every device has.
   uint32_t program_checksum;
 };
 

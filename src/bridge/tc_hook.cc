@@ -88,6 +88,14 @@ FileDescriptor find_program_on_any_device(const ProgramSite& site) {
   return {};
 }
 
+std::optional<std::string> find_obsolete_classifier() {
+  if (!find_program_on_any_device({"overlay_steer", false, 0x4f56})) {
+    return std::nullopt;
+  }
+  return "this host still has the classifier of release 0.2.0; upgrade it to release 0.4.0 and run "
+         "that release's `overlay-adopt take-over` first";
+}
+
 bool add_clsact_qdisc(int ifindex) {
   bpf_tc_hook hook = make_clsact_hook(ifindex, kIngressSite);
   const int result = bpf_tc_hook_create(&hook);

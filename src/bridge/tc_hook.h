@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <string_view>
 
 #include "common/file_descriptor.h"
@@ -26,13 +28,13 @@ struct ProgramSite {
 
 inline constexpr ProgramSite kIngressSite = {"overlay_ingress", false, 0x4f57};
 inline constexpr ProgramSite kEgressSite = {"overlay_egress", true, 0x4f57};
-/// The classifier of release 0.2.0.
-inline constexpr ProgramSite kPreviousSite = {"overlay_steer", false, 0x4f56};
 
 /// Returns the program on either hook type of the device, or an invalid descriptor.
 common::FileDescriptor find_program(int ifindex, const ProgramSite& site);
 /// Returns the program on any device, or an invalid descriptor.
 common::FileDescriptor find_program_on_any_device(const ProgramSite& site);
+/// Returns the refusal's text if a device has the classifier of release 0.2.0.
+std::optional<std::string> find_obsolete_classifier();
 /// Returns false if the device has a clsact or an ingress qdisc already.
 bool add_clsact_qdisc(int ifindex);
 /// Puts it before the device's other programs, or atomically replaces another program of the same

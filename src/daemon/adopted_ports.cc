@@ -127,9 +127,6 @@ void AdoptedPorts::open_classifier() {
   }
   if (receive_port != bridge::kVxlanUdpPort) {
     steering = bridge::Steering::find_classifier();
-    // It remains if a take-over fails and removes the new one.
-    has_previous_classifier_ =
-        static_cast<bool>(bridge::find_program_on_any_device(bridge::kPreviousSite));
     is_new = !steering && (record_ || should_adopt());
     if (is_new) {
       spdlog::info("adopting the host again");
@@ -196,8 +193,7 @@ std::vector<std::string> AdoptedPorts::list_adopted_vms() const {
 
 bool AdoptedPorts::should_adopt() const {
   // Saved tables may predate a hand-back during which overlayd was stopped.
-  return host_.state.has_rejoined() && !has_seen_hand_back_ && !has_previous_classifier_ &&
-         !list_adopted_vms().empty();
+  return host_.state.has_rejoined() && !has_seen_hand_back_ && !list_adopted_vms().empty();
 }
 
 /// take-over saves the record before the host becomes managed, and hand-back removes it after the
@@ -521,8 +517,7 @@ std::vector<std::string> AdoptedPorts::reload_classifier() {
 }
 
 void AdoptedPorts::set_problems(std::vector<std::string> problems) {
-  const bool is_served = classifier_ ? classifier_->steering.get_owner() != bridge::kOwnerKernel
-                                     : has_previous_classifier_;
+  const bool is_served = classifier_ && classifier_->steering.get_owner() == bridge::kOwnerDaemon;
   failed_vms_ = is_served ? std::vector<std::string>() : list_adopted_vms();
   if (!failed_vms_.empty()) {
     problems.push_back(fmt::format(

@@ -98,8 +98,6 @@ class AdoptedPorts {
   bool needs_update_ = false;
   /// Until the tables call the host unmanaged, they may predate that hand-back.
   bool has_seen_hand_back_ = false;
-  /// That of release 0.2.0 serves the VMs until take-over replaces it.
-  bool has_previous_classifier_ = false;
   std::vector<std::string> problems_;
   std::vector<std::string> failed_vms_;
   EventLoop::Timer timer_;

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <systemd/sd-daemon.h>
 
+#include "bridge/tc_hook.h"
 #include "common/program.h"
 #include "common/system_error.h"
 #include "daemon/build_codecs.h"
@@ -64,6 +65,19 @@ common::FileDescriptor detach_process() {
   std::_Exit(WIFEXITED(status) ? WEXITSTATUS(status) : common::kExitFailure);
 }
 
+/// Returns why this release cannot serve the host's classifier, if it has one.
+std::optional<std::string> find_classifier_conflict(const Config& config) {
+  const auto* uplink = std::get_if<io::UdpUplinkConfig>(&config.uplink.device);
+  try {
+    return uplink != nullptr && uplink->vxlan_receive_port != bridge::kVxlanUdpPort
+               ? bridge::find_obsolete_classifier()
+               : std::nullopt;
+  } catch (const std::system_error&) {
+    // AdoptedPorts reports the missing capability as the host's error.
+    return std::nullopt;
+  }
+}
+
 int run_daemon(Config config, Daemon::StartMode mode, bool should_detach) {
   check_credential_files(config);
   for (const std::filesystem::path& directory :
@@ -72,6 +86,10 @@ int run_daemon(Config config, Daemon::StartMode mode, bool should_detach) {
       spdlog::error("{}", *conflict);
       return mode == Daemon::StartMode::kHandover ? kExitHandoverFailed : common::kExitInvalidInput;
     }
+  }
+  if (const auto conflict = find_classifier_conflict(config)) {
+    spdlog::error("{}", *conflict);
+    return mode == Daemon::StartMode::kHandover ? kExitHandoverFailed : common::kExitInvalidInput;
   }
   if (config.underlay_mtu == 0) {
     config.underlay_mtu = io::find_underlay_mtu(config.uplink);

@@ -15,6 +15,7 @@
 #include <numeric>
 #include <thread>
 
+#include "adopt/adoption.h"
 #include "adopt/clsact_qdiscs.h"
 #include "bridge/device_identity.h"
 #include "bridge/hold_device.h"
@@ -484,6 +485,18 @@ TEST_P(OwnerChangeTest, LaterProcessFindsTheStateThroughTheAttachments) {
   EXPECT_TRUE(found && found->get_owner() == kOwnerDaemon);
   Steering::remove_classifier(netlink_);
   EXPECT_FALSE(Steering::find_classifier());
+}
+
+TEST_P(OwnerChangeTest, ClassifierOfRelease020IsRefusedByName) {
+  EXPECT_FALSE(is_daemon_owner());
+  const std::array<bpf_insn, 2> instructions{
+      {{.code = BPF_ALU64 | BPF_MOV | BPF_K, .imm = -1}, {.code = BPF_JMP | BPF_EXIT}}};
+  const FileDescriptor program(bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "overlay_steer", "MIT",
+                                             instructions.data(), instructions.size(), nullptr));
+  attach_program(program.get(), if_nametoindex("guest"), {"overlay_steer", false, 0x4f56},
+                 GetParam());
+  EXPECT_THAT(is_daemon_owner, ::testing::ThrowsMessage<RefusalError>(
+                                   ::testing::ContainsRegex("release 0.2.0.*release 0.4.0")));
 }
 
 TEST_P(OwnerChangeTest, AttachingAnUnchangedDeviceDoesNotReplaceItsMapElement) {

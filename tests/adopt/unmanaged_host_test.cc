@@ -251,26 +251,6 @@ TEST_F(UnmanagedHostTest, TakeOverNamesAnUnfinishedMoveAndAPortAddressOfAnotherG
   EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("fe:00:00:00:00:09")));
 }
 
-TEST_F(UnmanagedHostTest, TakeOverNamesThePortsThatOnlyThePreviousClassifierConnects) {
-  const auto list_upgrade_problems = [&] {
-    return list_take_over_problems(
-        {.netlink = netlink_,
-         .view = build_view(""),
-         .links = netlink_.list_links(),
-         .underlay_mtu = 1600,
-         .previous_guest_ports = std::vector{netlink_.get_link("vnet0").ifindex}},
-        read_networks());
-  };
-  run_shell(R"(
-    bridge fdb add 02:00:00:00:00:03 dev vx7 master static
-    bridge fdb add 02:00:00:00:00:03 dev vx7 self permanent dst 192.0.2.77)");
-  EXPECT_THAT(list_upgrade_problems(), IsEmpty());
-  run_shell("ip link set br7 down");
-  EXPECT_THAT(list_upgrade_problems(), ElementsAre(HasSubstr("br7 of port vnet0 is down")));
-  run_shell("ip link delete vx7");
-  EXPECT_THAT(list_upgrade_problems(), ElementsAre(HasSubstr("vnet0 is on no bridge with")));
-}
-
 TEST_F(UnmanagedHostTest, TakeOverNamesAnUplinkThatCannotReceiveEthernetFrames) {
   run_shell("ip link add empty type bridge; ip tuntap add tunnel mode tun");
   const auto list_for_uplink = [&](const std::string& name) {

@@ -27,7 +27,7 @@ inline void record_learned_port(uint32_t vni, MacAddress mac, uint32_t slot_inde
   }
 }
 
-/// False if overlayd is down, or of release 0.3.0, which has no such device.
+/// False if overlayd is down.
 inline bool reads_dynamic_indexes() { return find_hold_device(kNewPortHoldDevice) != 0; }
 
 /// Returns an index for the unlisted address `mac` of the gateway on `port`, or 0 if none is free.

@@ -73,11 +73,6 @@ inline bool may_be_from_host(const __sk_buff* skb, uint32_t vni, const Addresses
 
 /// The source address is checked before the bridge learns it.
 inline int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& device) {
-  // The previous classifier takes frames here. Later frames wait behind those that it has held.
-  if (!consume_released_mark_on_ingress(skb, state) && state.holds_at_guest_ports &&
-      claim_hold(state, 1)) {
-    return hold_packet(skb, state, device.slot);
-  }
   Slot* slot = find_value(slot_map, device.slot);
   if (slot == nullptr) {
     return kDrop;

@@ -46,13 +46,11 @@ inline bool is_bridged_to(const SteeringDevice& device, MacAddress source_mac) {
 
 /// True if the bridge has learned the shared address `mac` on the port of a guest whose frames for
 /// the guest of `relay` pass through overlayd. Those must not move it to the VXLAN device, nor
-/// must the older frames that follow that guest itself after a move. overlayd of release 0.3.0
-/// needs the latter, because it writes no owner change frame.
+/// must the older frames that follow that guest itself after a move.
 inline bool is_diverted_shared_source(const SteeringDevice& relay, MacAddress mac) {
   const uint32_t* learned = find_value(learned_map, {mac, relay.vni, 0});
   const uint32_t slot_index = learned != nullptr ? *learned : 0;
-  if (slot_index == 0 || (slot_index == relay.slot && !reads_dynamic_indexes()) ||
-      find_value(address_map, {mac, relay.vni, slot_index}) == nullptr) {
+  if (slot_index == 0 || find_value(address_map, {mac, relay.vni, slot_index}) == nullptr) {
     return false;
   }
   Slot* source = find_value(slot_map, slot_index);
@@ -109,9 +107,6 @@ inline bool would_too_big_reply_move_address(const __sk_buff* skb, uint32_t vni,
 }
 
 inline int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice& device) {
-  if (state.owner == kOwnerPreviousClassifier) {
-    return kContinue;
-  }
   if (device.slot == 0 || device.tunnel_ifindex == 0) {
     return count_drop(state, kNoPort);
   }
@@ -158,7 +153,7 @@ inline int send_to_tunnel(__sk_buff* skb, State& state, const SteeringDevice* or
   Slot* source = origin != nullptr && origin->role == kRoleGuest
                      ? find_value(slot_map, origin->slot)
                      : nullptr;
-  if (source != nullptr && !state.holds_at_guest_ports && claim_hold(state, 1)) {
+  if (source != nullptr && claim_hold(state, 1)) {
     return hold_packet(skb, state, origin->slot | kBridgedFlag);
   }
   if (consume_released_mark(skb) || state.owner == kOwnerKernel) {
