@@ -15,16 +15,15 @@ namespace {
 
 constexpr size_t kUnknownIndex = kMessageNames.size() - 1;
 
-/// By the type on the wire. The fences of a format, a path and an epoch share their names.
+/// By the type on the wire. The fences of a path and an epoch share their names.
 constexpr std::pair<size_t, std::string_view> kMessageTypes[] = {
-    {0, "lease_request"},      {1, "lease_reply"},      {2, "marker"},
-    {3, "marker_reply"},       {4, "fence_request"},    {5, "fence_reply"},
-    {6, "move_flush_request"}, {7, "move_flush_reply"}, {8, "stage_notice"},
-    {10, "receipt_request"},   {11, "receipt_reply"},   {16, "witness_request"},
-    {17, "witness_reply"},     {18, "release_request"}, {19, "release_reply"},
-    {20, "echo_request"},      {21, "echo_reply"},      {32, "move_batch"},
-    {64, "fence_request"},     {65, "fence_reply"},     {66, "fence_request"},
-    {67, "fence_reply"}};
+    {0, "lease_request"},    {1, "lease_reply"},        {2, "marker"},
+    {3, "marker_reply"},     {6, "move_flush_request"}, {7, "move_flush_reply"},
+    {8, "stage_notice"},     {10, "receipt_request"},   {11, "receipt_reply"},
+    {16, "witness_request"}, {17, "witness_reply"},     {18, "release_request"},
+    {19, "release_reply"},   {20, "echo_request"},      {21, "echo_reply"},
+    {32, "move_batch"},      {64, "fence_request"},     {65, "fence_reply"},
+    {66, "fence_request"},   {67, "fence_reply"}};
 
 constexpr std::array<uint8_t, 256> kMessageIndexes = [] {
   std::array<uint8_t, 256> indexes = {};

@@ -176,8 +176,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   const size_t expected_port =
       wire::kFirstLanePort + request.worker * wire::kLaneCount + request.lane;
   const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
-  if (packet.source_port != expected_port ||
-      (request.type != MessageType::kFenceRequest && request.format != packet.format) ||
+  if (packet.source_port != expected_port || request.format != packet.format ||
       outer_size < request.probe_size) {
     ++context_.counters[kDropControlInvalid];
     return;
@@ -210,12 +209,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   if (context_.now >= context_.kernel_may_receive_at) {
     peer.get_inbound().invalidate_receipts(context_.now);
   }
-  if (!wire::is_known_format(request.format)) {
-    // Only a fence can name another format than its packet's. This host delivers none of it.
-    ControlMessage reply = responder_.make_reply(peer.get_inbound(), request, context_.now);
-    reply.is_granted = true;
-    transmitter_.add_reply(packet.source, reply);
-  } else if (protocol::is_legacy_witness_request(request)) {
+  if (protocol::is_legacy_witness_request(request)) {
     witnesses_.answer_legacy_request(peer, request);
   } else if (request.type == MessageType::kMarker) {
     fenced_frames_.on_marker(peer, request);
@@ -230,7 +224,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
                                 .arrived_at = context_.now,
                                 .backlog_token = uplink_.mark_backlog(),
                                 .received_count = context_.sum_format_counters(kReceivedVxlan)};
-    if (request.type == MessageType::kLeaseRequest && config.worker_count > 1 &&
+    if (config.worker_count > 1 &&
         !have_all_workers_read(get_unrecorded_frames_end(peer, request)) &&
         is_enabled(protocol::Safeguard::kTakeOverOrder)) {
       handle_request_after_take_over(packet, std::move(deferred));
@@ -366,35 +360,27 @@ void ControlHandler::run_deferred() {
             }
           });
     } else if (Peer* peer = tables_.find_peer(source)) {
-      if (request.type != MessageType::kLeaseRequest) {
-        fenced_frames_.on_fence_request(*peer, request);
-      } else if (!fenced_frames_.admit_lease_request(*peer, request)) {
+      if (!fenced_frames_.admit_lease_request(*peer, request)) {
         continue;
-      } else {
-        reorder_buffer_.on_lease_request(*peer, request);
       }
+      reorder_buffer_.on_lease_request(*peer, request);
       protocol::InboundPeer& inbound = peer->get_inbound();
       if (context_.is_unmanaged) {
         responder_.on_implied_grant(wire::kOldFormat, context_.now);
         lease_releases_.on_implied_grant(wire::kOldFormat);
       }
-      ControlMessage reply =
-          request.type == MessageType::kLeaseRequest
-              ? responder_.answer_lease(inbound, request, arrived_at, context_.now,
-                                        tables_.get_revision(), context_.is_unmanaged)
-              : responder_.answer_format_fence(inbound, request, context_.now);
-      if (request.type == MessageType::kLeaseRequest) {
-        lease_releases_.complete_lease_reply(source, request, reply);
-        if (inbound.get_worker(request.worker, context_.now)
-                .needs_reply_sweep(request, context_.now) &&
-            peer->get_session().get_round_trip().get_congestion().get_backoff(context_.now) ==
-                protocol::Duration{} &&
-            context_.budget.try_reply_sweep(context_.now)) {
-          transmitter_.add_reply_sweep(source, reply);
-          continue;
-        }
+      ControlMessage reply = responder_.answer_lease(inbound, request, context_.now,
+                                                     tables_.get_revision(), context_.is_unmanaged);
+      lease_releases_.complete_lease_reply(source, request, reply);
+      if (inbound.get_worker(request.worker, context_.now)
+              .needs_reply_sweep(request, context_.now) &&
+          peer->get_session().get_round_trip().get_congestion().get_backoff(context_.now) ==
+              protocol::Duration{} &&
+          context_.budget.try_reply_sweep(context_.now)) {
+        transmitter_.add_reply_sweep(source, reply);
+      } else {
+        transmitter_.add_reply(source, reply);
       }
-      transmitter_.add_reply(source, reply);
     }
   }
   if (!deferred_close_ && context_.now >= responder_.get_close_time()) {

@@ -14,8 +14,6 @@ using protocol::read_time;
 using protocol::write_time;
 
 constexpr uint32_t kStateVersion = 2;
-/// Release 0.2.0, whose flow hash leaves out the ports.
-constexpr uint32_t kOldestStateVersion = 1;
 
 google::protobuf::ArenaOptions get_arena_options() {
   google::protobuf::ArenaOptions options;
@@ -95,10 +93,10 @@ void Engine::import_state(const std::string& state) {
   google::protobuf::Arena arena(get_arena_options());
   state::Engine& saved = *google::protobuf::Arena::CreateMessage<state::Engine>(&arena);
   check_state(saved.ParseFromString(state), "encoding");
-  if (saved.version() < kOldestStateVersion || saved.version() > kStateVersion) {
+  if (saved.version() != kStateVersion) {
     throw std::runtime_error(
-        fmt::format("engine state has version {}, and this build reads {} to {}", saved.version(),
-                    kOldestStateVersion, kStateVersion));
+        fmt::format("engine state has version {}, and this build reads only {}", saved.version(),
+                    kStateVersion));
   }
   for (wire::Format format : wire::kFormats) {
     if (wire::has_format(saved.open_formats() & ~context.policy.build_formats, format)) {
@@ -127,15 +125,11 @@ void Engine::import_state(const std::string& state) {
                                     saved.is_joined());
   pipeline.responder.restore(saved.responder(), saved.incarnation());
 
-  const bool has_other_flow_hash = saved.version() == kOldestStateVersion;
-  if (has_other_flow_hash) {
-    context.lane_record.start_after_handover();
-  }
   context.fragments.restore(saved, context.now);
   HeldFrameCodec codec(context, saved);
   for (const state::Peer& saved_peer : saved.peers()) {
     if (Peer* peer = pipeline.tables.find_peer(saved_peer.address())) {
-      peer->restore(saved_peer, codec, has_other_flow_hash);
+      peer->restore(saved_peer, codec);
     }
   }
   for (const state::LocalVm& saved_vm : saved.local_vms()) {

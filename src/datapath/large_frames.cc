@@ -285,12 +285,8 @@ Time LargeFrames::request_receipts(PathId path, protocol::RequestSink& sink) {
       wire::ControlMessage request =
           session_.make_routed_request(wire::MessageType::kReceiptRequest, now, copy);
       request.receipt_digest = audit.digest;
-      // The port itself may be dead, but release 0.2.0 answers only about the request's own.
-      if (session_.can_fence()) {
-        request.payload = {port_index};
-      } else {
-        request.lane = port_index;
-      }
+      // The request takes any route, because the port itself may be dead.
+      request.payload = {port_index};
       sink.send_request(request);
     }
   }

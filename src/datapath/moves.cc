@@ -498,11 +498,6 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) {
 }
 
 void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
-  if (!saved.relayed_moves().empty()) {
-    throw std::runtime_error(
-        "a VM move of release 0.2.0 is under way in one of this host's networks; hand over after "
-        "'overlayctl wait --moves'");
-  }
   load_record();
   unmanaged_senders_.restore(saved);
   relay_.restore(saved);

@@ -189,7 +189,7 @@ void Peer::run_path_check() {
   const Time last_sent = session_.get_last_sent();
   const protocol::FormatMonitor& monitor = session_.get_monitor(format);
   if (last_sent < (monitor.is_outstanding() ? monitor.get_requested_at() : checked_until_) ||
-      !session_.can_fence() || context_.now - last_sent > protocol::kLeaseDuration) {
+      session_.is_unleased() || context_.now - last_sent > protocol::kLeaseDuration) {
     return;
   }
   // No lease renewal follows the last frame of a burst, so its check cannot wait for the budget.
@@ -274,10 +274,7 @@ void Peer::send_request(const wire::ControlMessage& request) {
   if (message.type != MessageType::kMarker && !session_.is_retrying()) {
     context_.budget.on_request_sent(context_.now);
   }
-  // A fence for a whole format is the only request that cannot travel in the format that it names.
-  const wire::Format via =
-      message.type == MessageType::kFenceRequest ? session_.get_target() : message.format;
-  transmitter_.add_control_message(address_, message.lane, via, message);
+  transmitter_.add_control_message(address_, message.lane, message.format, message);
 }
 
 void Peer::send_message(MessageType type, std::vector<uint8_t> payload, Time request_time,
@@ -337,8 +334,6 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
     on_marker_reply(reply, status);
   } else if (reply.type == MessageType::kReceiptReply) {
     large_frames_.on_receipt_reply(reply);
-  } else if (reply.type == MessageType::kFenceReply) {
-    context_.counters[kFences] += session_.on_format_fence_reply(reply) ? 1 : 0;
   } else if (reply.type == protocol::kPathFenceReply) {
     on_path_fence_reply(reply, status);
   } else if (reply.type == protocol::kEpochFenceReply) {

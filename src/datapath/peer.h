@@ -128,9 +128,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
     if (inbound_.may_have_fences() && protocol::has_path(worker.paths.get_fenced_paths(), path)) {
       return false;
     }
-    worker.paths.on_frame(
-        path, worker.paths.needs_identities() ? wire::identify_frame(frame) : wire::FrameIdentity{},
-        context_.now);
+    worker.paths.on_frame(path, wire::identify_frame(frame), context_.now);
     if (!worker.snapshot) [[unlikely]] {
       write_snapshot(context_, address_, port_offset / wire::kLaneCount, worker);
     }
@@ -225,8 +223,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Also true for an idle peer whose unleased gate the next process would have to open again.
   bool needs_handover() const;
   void save(state::Peer& saved, HeldFrameCodec& codec) const;
-  /// `has_other_flow_hash` is true for the state of release 0.2.0.
-  void restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_other_flow_hash);
+  void restore(const state::Peer& saved, HeldFrameCodec& codec);
   void restore_large_frame(const CrashLog::LargeFrame& frame) {
     large_frames_.restore_frame(frame);
     schedule_now();
@@ -359,7 +356,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Sends, fragments or refuses the lane's first frame. Returns false if it has to wait.
   bool release_first_frame(uint8_t lane);
   void handle_oversize_frame(uint8_t lane, const HeldFrame& frame, const PrebuiltHeader& header);
-  void restore_with_other_flow_hash(const state::Peer& saved, HeldFrameCodec& codec);
 
   // Read for every frame.
   Context& context_;

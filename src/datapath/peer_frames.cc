@@ -147,7 +147,7 @@ void Peer::update_pausing() {
       context_.hold_pool.extend_capacity(now + std::chrono::seconds(1));
     }
   }
-  may_pause_ = resend_log_.has_marker_reports() && !is_nearly_full &&
+  may_pause_ = resend_log_.has_digest_seed() && !is_nearly_full &&
                now - pause_abandoned_at_ > protocol::kLeaseDuration;
 }
 

@@ -46,7 +46,7 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   }
 }
 
-void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_other_flow_hash) {
+void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec) {
   session_.restore(saved.session());
   if (session_.is_unleased()) {
     unleased_gate_.forget_fences();
@@ -61,17 +61,13 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_oth
   protocol::read_sequence_numbers(saved.next_numbers(), next_numbers_);
   inbound_aliases_.restore(saved, context_.now);
   heartbeat_countdown_ = std::clamp<uint32_t>(saved.heartbeat_countdown(), 1, heartbeat_countdown_);
-  if (has_other_flow_hash) {
-    restore_with_other_flow_hash(saved, codec);
-  } else {
-    frame_rate_.set_exceeded_until(protocol::read_time(saved.spread_until()));
-    lanes_.restore(saved, context_.get_link_mtu(), context_.now);
-    resend_log_.restore(saved, codec);
-    if (saved.lanes().empty()) {
-      // The lanes begin anew, and only a new lease's reply tells them which paths are fenced.
-      for (const wire::Format format : wire::kFormats) {
-        session_.revoke_grants(format, context_.now);
-      }
+  frame_rate_.set_exceeded_until(protocol::read_time(saved.spread_until()));
+  lanes_.restore(saved, context_.get_link_mtu(), context_.now);
+  resend_log_.restore(saved, codec);
+  if (saved.lanes().empty()) {
+    // The lanes begin anew, and only a new lease's reply tells them which paths are fenced.
+    for (const wire::Format format : wire::kFormats) {
+      session_.revoke_grants(format, context_.now);
     }
   }
   for (const state::HeaderLog& saved_log : saved.header_logs()) {
@@ -85,33 +81,6 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec, bool has_oth
   apply_policy();
   if (has_held_frames() || large_frames_.get_unconfirmed_paths() != 0) {
     schedule_now();
-  }
-}
-
-void Peer::restore_with_other_flow_hash(const state::Peer& saved, HeldFrameCodec& codec) {
-  lanes_.restore_earlier_epoch(saved, session_, context_.get_link_mtu(), context_.now);
-  HoldPool& pool = context_.hold_pool;
-  for (const state::PortLane& lane : saved.port_lanes()) {
-    state::HeaderLog log;
-    log.set_sent_digest(lane.sent_digest());
-    log.set_digest_offset(lane.digest_offset());
-    log.set_receiver_incarnation(lane.receiver_incarnation());
-    *log.mutable_records() = lane.records();
-    large_frames_.restore_log(
-        protocol::make_path_id(protocol::read_format(lane.format()), lane.index()), log);
-
-    HoldQueue frames;
-    codec.restore(lane.frames(), frames);
-    while (!frames.empty()) {
-      HeldFrame* frame = pool.pop(frames);
-      const uint16_t ether_type = wire::parse_link_header(frame->get_bytes()).ether_type;
-      // Other frames hash as before, by MAC addresses that a directed copy no longer has.
-      const bool is_ip = ether_type == wire::kEtherTypeIpv4 || ether_type == wire::kEtherTypeIpv6;
-      const uint32_t flow_hash =
-          is_ip ? get_flow_hash(frame->owner, wire::classify_flow(frame->get_bytes()))
-                : lane.index();
-      pool.push(backlog_.edit_queue(select_lane(flow_hash)), frame);
-    }
   }
 }
 

@@ -23,8 +23,7 @@ constexpr size_t kPausedWindowCount = 4;
 
 bool is_same_frame(wire::FrameIdentity identity, const paths::LastFrame& last_frame) {
   return last_frame.fingerprint() > wire::kNoFrameFingerprint &&
-         identity.fingerprint == last_frame.fingerprint() &&
-         (last_frame.hash() == 0 || identity.hash == last_frame.hash());
+         identity.fingerprint == last_frame.fingerprint() && identity.hash == last_frame.hash();
 }
 
 bool has_copy(const SentQueue& queue, uint32_t hash) {
@@ -91,21 +90,19 @@ void ResendLog::add_frame(PathId path, uint8_t lane,
   SentQueue& queue = get_queue(path);
   queue.is_unused = false;
   sent_frames.add_frame(queue, encapsulation, frame, lane, outer_size, context_.now);
-  while (!session_.can_fence() && sent_frames.get_used_bytes() > kSmallCapacityBytes &&
+  while (session_.is_unleased() && sent_frames.get_used_bytes() > kSmallCapacityBytes &&
          queue.byte_count > kSmallCapacityBytes / wire::kLaneCount) {
     sent_frames.evict_frame(queue);
   }
 }
 
 bool ResendLog::acknowledge_frames(SentQueue& queue, const paths::LastFrame& last_frame,
-                                   Time last_delivery, bool is_final) {
-  const bool has_digest = last_frame.hash() != 0;
+                                   Time last_delivery) {
   const bool is_acknowledged =
       is_same_frame(queue.last_acknowledged, last_frame) ||
-      (has_marker_reports() && last_frame.fingerprint() == wire::kNoFrameFingerprint &&
+      (has_digest_seed() && last_frame.fingerprint() == wire::kNoFrameFingerprint &&
        last_frame.digest() == digest_seed_ && queue.base_digest == digest_seed_);
-  if (!(has_digest ? queue.hash_index.contains_key(queue.head, last_frame.hash())
-                   : queue.fingerprint_index.contains_key(queue.head, last_frame.fingerprint()))) {
+  if (!queue.hash_index.contains_key(queue.head, last_frame.hash())) {
     return is_acknowledged;
   }
   bool is_match = is_acknowledged;
@@ -114,8 +111,7 @@ bool ResendLog::acknowledge_frames(SentQueue& queue, const paths::LastFrame& las
   uint32_t digest = queue.base_digest.value_or(0);
   for (const SentFrame* copy = queue.head; copy != nullptr && copy->sent_at <= last_delivery;
        copy = copy->next) {
-    // Without a digest, the later ones of equal frames keep their copies until the fence.
-    if (is_match && (has_digest ? queue.base_digest && digest == last_frame.digest() : !is_final)) {
+    if (is_match && queue.base_digest && digest == last_frame.digest()) {
       break;
     }
     digest += copy->identity.hash;
@@ -126,13 +122,13 @@ bool ResendLog::acknowledge_frames(SentQueue& queue, const paths::LastFrame& las
     }
   }
   if (last != nullptr) {
-    if (has_digest && queue.base_digest && missing_sum != 0) {
+    if (queue.base_digest && missing_sum != 0) {
       small_losses_.on_gap(last_frame.path(), *queue.head, *last, missing_sum);
     }
     queue.last_acknowledged = last->identity;
     queue.repeated_hash = 0;
     queue.uncopied_until = protocol::kDistantPast;
-    queue.base_digest = has_digest ? std::optional(last_frame.digest()) : std::nullopt;
+    queue.base_digest = last_frame.digest();
     context_.sent_frames.free_frames(queue, last->next);
   }
   return is_acknowledged || last != nullptr;
@@ -159,13 +155,12 @@ PathSet ResendLog::on_lease_reply(const paths::Status& status) {
   PathSet incomplete_paths = 0;
   // The reply omits the last frame of an idle path, and its idle time hides the loss of a frame
   // that closely followed that one.
-  protocol::visit_paths(
-      has_marker_reports() ? protocol::kAllPaths & ~unidentified_paths_ : 0, [&](PathId path) {
-        if (has_frames(path) &&
-            context_.now - queues_[path]->tail->sent_at > protocol::kLeaseDuration / 2) {
-          incomplete_paths |= to_path_set(path);
-        }
-      });
+  protocol::visit_paths(protocol::kAllPaths & ~unidentified_paths_, [&](PathId path) {
+    if (has_frames(path) &&
+        context_.now - queues_[path]->tail->sent_at > protocol::kLeaseDuration / 2) {
+      incomplete_paths |= to_path_set(path);
+    }
+  });
   for (const paths::LastFrame& last_frame : status.last_frames()) {
     if (last_frame.path() >= protocol::kPathCount) {
       continue;
@@ -176,10 +171,8 @@ PathSet ResendLog::on_lease_reply(const paths::Status& status) {
     if (queue.is_unused && last_frame.hash() != 0) {
       set_base_frame(queue, last_frame);
     }
-    acknowledge_frames(queue, last_frame, get_last_delivery(get_idle_time(path), context_.now),
-                       /*is_final=*/false);
-    if (queue.tail != nullptr &&
-        (last_frame.hash() != 0 || !is_same_frame(queue.tail->identity, last_frame))) {
+    acknowledge_frames(queue, last_frame, get_last_delivery(get_idle_time(path), context_.now));
+    if (queue.tail != nullptr) {
       incomplete_paths |= to_path_set(path);
     }
   }
@@ -187,7 +180,7 @@ PathSet ResendLog::on_lease_reply(const paths::Status& status) {
 }
 
 bool ResendLog::discard_ambiguous_frames(SentQueue& queue, uint32_t digest) {
-  if (!has_marker_reports() || digest != digest_seed_) {
+  if (!has_digest_seed() || digest != digest_seed_) {
     return false;
   }
   if (!queue.base_digest) {
@@ -267,7 +260,7 @@ void ResendLog::take_lost_frames(const paths::LastFrame& last_frame, Time last_d
   SentQueue& queue = get_queue(last_frame.path());
   const Time now = context_.now;
   // The path is FIFO, so nothing behind its last delivered frame has arrived.
-  const bool is_found = acknowledge_frames(queue, last_frame, last_delivery, /*is_final=*/true);
+  const bool is_found = acknowledge_frames(queue, last_frame, last_delivery);
   // A frame of the previous process precedes all copies. That is relied on only while the path can
   // hold one, because a frame that the underlay has altered matches no copy either.
   const Time start_time = context_.lane_record.get_start_time();
@@ -306,7 +299,7 @@ std::optional<protocol::MissingFrame> ResendLog::take_overtaken_frames(
     return std::nullopt;
   }
   discard_ambiguous_frames(queue, last_frame.digest());
-  const bool is_found = acknowledge_frames(queue, last_frame, marker_time, /*is_final=*/true);
+  const bool is_found = acknowledge_frames(queue, last_frame, marker_time);
   const bool is_lost_again = has_copy(queue, queue.repeated_hash);
   if (is_found && !is_lost_again) {
     const SentFrame* missing = queue.head;
@@ -372,7 +365,7 @@ void ResendLog::save(state::Peer& saved, HeldFrameCodec& codec) const {
     const SentQueue& queue = *queues_[path];
     // More copies would prolong the handover's pause.
     if (queue.head != nullptr && !queue.is_pinned &&
-        (!session_.can_fence() || context_.sent_frames.get_used_bytes() > kSmallCapacityBytes)) {
+        (session_.is_unleased() || context_.sent_frames.get_used_bytes() > kSmallCapacityBytes)) {
       uncopied_paths |= to_path_set(path);
       continue;
     }
@@ -417,13 +410,7 @@ void ResendLog::restore(const state::Peer& saved, const HeldFrameCodec& codec) {
                                      protocol::read_time(saved_copy.frame().enqueued_at()));
     }
   }
-  PathSet uncopied_paths = saved_log.uncopied_paths();
-  if (!saved.has_resend_log()) {
-    for (const state::Path& path : saved.paths()) {
-      uncopied_paths |= path.has_own_frames() ? to_path_set(path.id() % protocol::kPathCount) : 0;
-    }
-  }
-  uncopied_paths_ = uncopied_paths;
+  uncopied_paths_ = saved_log.uncopied_paths();
 }
 
 }  // namespace overlay::datapath

@@ -25,9 +25,8 @@ class ResendLog {
 
   using LossHandler = std::function<void(const SentFrame&)>;
 
-  /// True if the peer's marker replies name the last frame, which release 0.3.0's do not.
-  bool has_marker_reports() const { return digest_seed_ != 0; }
-
+  /// False until the first lease reply.
+  bool has_digest_seed() const { return digest_seed_ != 0; }
   uint32_t get_digest_seed() const { return digest_seed_; }
   bool has_frames(protocol::PathId path) const {
     return path < queues_.size() && queues_[path] && queues_[path]->head != nullptr;
@@ -92,7 +91,7 @@ class ResendLog {
                    const LossHandler& on_loss);
   /// Frees the copies up to the last delivered frame. Returns false if that is unknown.
   bool acknowledge_frames(SentQueue& queue, const paths::LastFrame& last_frame,
-                          protocol::Time last_delivery, bool is_final);
+                          protocol::Time last_delivery);
 
   Context& context_;
   /// Paths whose copies a handover left out. get_queue() applies this to their queues.

@@ -81,7 +81,6 @@ void SentFrames::shrink_largest_queue() {
 void SentFrames::free_frames(SentQueue& queue, const SentFrame* end) {
   while (queue.head != end) {
     queue.hash_index.remove_head(*queue.head);
-    queue.fingerprint_index.remove_head(*queue.head);
     SentFrame* copy = std::exchange(queue.head, queue.head->next);
     const size_t size = sizeof(SentFrame) + copy->size;
     queue.byte_count -= size;

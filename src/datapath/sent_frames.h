@@ -27,7 +27,6 @@ struct SentFrame {
 
   wire::Bytes get_bytes() const { return {reinterpret_cast<const uint8_t*>(this + 1), size}; }
   static uint64_t get_hash(const SentFrame& copy) { return copy.identity.hash; }
-  static uint64_t get_fingerprint(const SentFrame& copy) { return copy.identity.fingerprint; }
 };
 
 /// The copies of one path's unacknowledged frames, oldest first and without a gap. It must be
@@ -52,8 +51,6 @@ struct SentQueue {
   /// This process has sent no frame on the path, so all that the receiver reports are earlier ones.
   bool is_unused = false;
   ListIndex<SentFrame, SentFrame::get_hash> hash_index = {};
-  /// For the replies of release 0.3.0, which have no hash.
-  ListIndex<SentFrame, SentFrame::get_fingerprint> fingerprint_index = {};
 };
 
 /// The memory for the copies of all peers of one worker. When it is full, the largest queue loses

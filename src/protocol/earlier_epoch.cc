@@ -2,12 +2,6 @@
 
 namespace overlay::protocol {
 
-void EarlierEpoch::set_paths(PathSet paths, bool covers_all_workers) {
-  paths_ = paths & kAllPaths;
-  covers_all_workers_ = covers_all_workers;
-  phase_ = paths_ == 0 ? Phase::kSettled : Phase::kDraining;
-}
-
 paths::SenderEpoch EarlierEpoch::describe_epoch(LaneRecord& record, Time now) const {
   paths::SenderEpoch epoch;
   epoch.set_epoch(record.get_layout().epoch());
@@ -19,30 +13,14 @@ paths::SenderEpoch EarlierEpoch::describe_epoch(LaneRecord& record, Time now) co
   return epoch;
 }
 
-void EarlierEpoch::on_lease_reply(const paths::Status& status, const PeerSession& session,
-                                  LaneRecord& record) {
-  if (is_recordable()) {
-    return;
-  }
-  const auto is_silent = [&](wire::Format format) {
-    return session.get_drained_until(format) >= record.get_start_time();
-  };
+void EarlierEpoch::on_lease_reply(const paths::Status& status, const PeerSession& session) {
   if (phase_ == Phase::kConfirming) {
     if (session.get_newest_lease_reply() >= confirming_since_) {
-      set_paths(0, true);
+      mark_settled();
     }
-  } else if (session.can_fence()) {
-    if (status.has_earlier_epoch() && is_enabled(Safeguard::kEpochFence)) {
-      phase_ = Phase::kFencing;
-    } else {
-      set_paths(0, true);
-    }
-  } else if (std::ranges::all_of(wire::kFormats, is_silent)) {
-    set_paths(0, false);
-  } else if (record.get_layout().origin() == paths::LayoutEntry::ORIGIN_OTHER_WORKERS) {
-    phase_ = Phase::kAwaitingSilence;
-  } else {
-    set_paths(kAllPaths, false);
+  } else if (!is_settled() && !session.is_unleased()) {
+    phase_ = status.has_earlier_epoch() && is_enabled(Safeguard::kEpochFence) ? Phase::kFencing
+                                                                              : Phase::kSettled;
   }
 }
 
@@ -51,32 +29,29 @@ void EarlierEpoch::on_fence_reply(const paths::Status& status) {
   settled_workers_ |= status.settled_workers();
   is_fence_refused_ |= status.is_epoch_fence_refused();
   if (phase_ == Phase::kFencing && settled_workers_ == UINT8_MAX) {
-    set_paths(0, true);
+    mark_settled();
   }
 }
 
 Time EarlierEpoch::send_requests(LaneRecord& record, const PathEnvironment& environment) {
   PeerSession& session = environment.session;
   const Time now = environment.now;
-  if (is_recordable()) {
+  if (is_settled()) {
     return kNever;
   }
   if (phase_ == Phase::kFencing && record.is_settled(peer_)) {
     phase_ = Phase::kConfirming;
     confirming_since_ = now;
   }
-  Time due_at =
-      record.get_start_time() + (phase_ == Phase::kAwaitingSilence ? kSilenceDuration : Duration{});
-  if (phase_ == Phase::kFencing) {
-    // The marker that lifts a fence must not overtake the frames that the fence is for.
-    due_at = std::max(record.get_epoch_start_time() + kPathTimeout, record.get_dscp_change_end());
-  }
-  if (now < due_at) {
-    return due_at;
-  }
   if (phase_ != Phase::kFencing) {
     session.request_reply();
     return kNever;
+  }
+  // The marker that lifts a fence must not overtake the frames that the fence is for.
+  const Time due_at =
+      std::max(record.get_epoch_start_time() + kPathTimeout, record.get_dscp_change_end());
+  if (now < due_at) {
+    return due_at;
   }
   // The usual cause of a refusal is an outdated cookie, which the reply has replaced.
   if (now >= fence_timer_.get_due_time(session, now) ||

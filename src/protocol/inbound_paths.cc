@@ -103,9 +103,6 @@ PathSet InboundPaths::get_fingerprinted_paths() const {
 }
 
 void InboundPaths::on_request(const wire::ControlMessage& request, Time now) {
-  if (request.type == wire::MessageType::kLeaseRequest) {
-    needs_identities_ = wire::has_capability(request.capabilities, wire::Capability::kPathFences);
-  }
   // A process knows nothing of the fence requests that its predecessor has in flight.
   if (std::exchange(incarnation_, request.incarnation) != request.incarnation) {
     incarnation_changed_at_ = now;
@@ -174,7 +171,7 @@ void InboundPaths::fence_silent_paths(const paths::FenceRequest& request, Time i
   });
   if (silent_paths != 0) {
     advance_time(last_granted_at_, issued_at);
-    fence_paths(silent_paths, now);
+    write_entry(fenced_paths_ | silent_paths, now, std::nullopt);
   }
   visit_paths(request.paths(), [&](PathId path) {
     if (!has_path(fenced_paths_, path)) {
@@ -230,10 +227,6 @@ bool InboundPaths::fence_earlier_epochs(const paths::SenderEpoch& epoch, Time is
   return true;
 }
 
-void InboundPaths::fence_paths(PathSet paths, Time now) {
-  write_entry(fenced_paths_ | paths, now, std::nullopt);
-}
-
 void InboundPaths::lift_fences(PathSet paths) {
   fenced_paths_ &= ~paths;
   std::erase_if(first_fenced_frames_,
@@ -274,9 +267,6 @@ void InboundPaths::restore(const state::Inbound& saved, Time now) {
   for (const auto& [path, fingerprint] : saved.first_fenced_frames()) {
     check_state(path < kPathCount, "fenced path");
     on_fenced_frame(path, fingerprint);
-  }
-  for (LastFrame& frame : last_frames_) {
-    frame.fingerprint = wire::kUnknownFingerprint;
   }
   for (int path = 0; path < std::min<int>(saved.last_frames_size(), kPathCount); ++path) {
     last_frames_[path].ticks = saved.last_frames(path) >> 32;

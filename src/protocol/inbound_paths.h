@@ -39,7 +39,6 @@ class InboundPaths {
   static std::vector<Time> list_expiries(const RuntimeRecord& record);
 
   PathSet get_fenced_paths() const { return fenced_paths_; }
-  Time get_fenced_at() const { return fenced_at_; }
   /// When the fences end if this host is unmanaged. As for a format that closes, their frames have
   /// then outlived both their lease and kMaxPacketLifetime.
   Time get_expiry() const;
@@ -53,8 +52,6 @@ class InboundPaths {
   /// Postpones the expiry, because the sender may repeat frames that it sent after the fence.
   void extend_fences(Time now) { extended_at_ = now; }
 
-  /// False if the sender has no use for the identities of its frames.
-  bool needs_identities() const { return needs_identities_; }
   void on_frame(PathId path, wire::FrameIdentity identity, Time now) {
     LastFrame& frame = last_frames_[path];
     // A frame without a hash changes the digest too, which then matches none of the sender's.
@@ -94,7 +91,6 @@ class InboundPaths {
   /// Fences all paths, unless `epoch` has no predecessor. Returns false if the request's cookie was
   /// issued before the last fence or the last new epoch.
   bool fence_earlier_epochs(const paths::SenderEpoch& epoch, Time issued_at, Time now);
-  void fence_paths(PathSet paths, Time now);
   void lift_fences(PathSet paths);
   /// For a host that is or was unmanaged, whose peers may send without a lease or a marker.
   void expire_fences(Time read_until);
@@ -114,7 +110,6 @@ class InboundPaths {
   void write_entry(PathSet fenced_paths, Time fenced_at, std::optional<uint64_t> new_epoch);
 
   PathSet fenced_paths_ = 0;
-  bool needs_identities_ = true;
   uint32_t digest_seed_;
   std::array<LastFrame, kPathCount> last_frames_;
   /// A fence request needs a later cookie: when a marker last arrived, or a fence was refused.

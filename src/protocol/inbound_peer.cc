@@ -113,12 +113,6 @@ void InboundPeer::restore(const state::Peer& saved, Time now) {
     worker.answered_incarnation = inbound.answered_incarnation();
     worker.reply_path = inbound.reply_path() % kPathCount;
     read_format_times(inbound.last_heard(), worker.last_heard);
-    for (wire::Format format : wire::kFormats) {
-      if (wire::has_format(inbound.fenced_formats(), format)) {
-        may_have_fences_ = true;
-        worker.paths.fence_paths(get_format_paths(format), now);
-      }
-    }
   }
 }
 

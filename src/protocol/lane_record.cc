@@ -30,7 +30,7 @@ LaneRecord::LaneRecord(RuntimeRecord& record, uint32_t worker_index, uint32_t wo
 
 const paths::LayoutEntry& LaneRecord::get_layout() {
   if (!layout_) {
-    load_layout(paths::LayoutEntry::ORIGIN_UNKNOWN);
+    load_layout();
   }
   return layout_.value();
 }
@@ -41,9 +41,7 @@ Time LaneRecord::get_dscp_change_end() {
                                       : kDistantPast;
 }
 
-void LaneRecord::start_after_handover() { load_layout(paths::LayoutEntry::ORIGIN_HANDOVER); }
-
-void LaneRecord::load_layout(paths::LayoutEntry::Origin origin) {
+void LaneRecord::load_layout() {
   // The first worker that needs an epoch begins it for all.
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
@@ -68,7 +66,7 @@ void LaneRecord::load_layout(paths::LayoutEntry::Origin origin) {
   }
   layout.set_origin(has_other_dscp || (recorded && recorded->worker_count() != worker_count_)
                         ? paths::LayoutEntry::ORIGIN_OTHER_WORKERS
-                        : origin);
+                        : paths::LayoutEntry::ORIGIN_UNKNOWN);
   record_.put_entry(kLayoutKey, layout.SerializeAsString());
 }
 
@@ -86,11 +84,10 @@ std::optional<paths::LanesEntry> LaneRecord::find_entry(const RecordKey& key) {
 }
 
 bool LaneRecord::is_settled(wire::Ipv4Address peer) {
-  return get_layout().origin() == paths::LayoutEntry::ORIGIN_HANDOVER ||
-         std::ranges::any_of(record_.list_entries(RecordKind::kLane, peer), [&](const auto& item) {
-           const auto entry = parse_entry<paths::LanesEntry>(item.second);
-           return entry && entry->epoch() == get_layout().epoch() && entry->covers_all_workers();
-         });
+  return std::ranges::any_of(record_.list_entries(RecordKind::kLane, peer), [&](const auto& item) {
+    const auto entry = parse_entry<paths::LanesEntry>(item.second);
+    return entry && entry->epoch() == get_layout().epoch() && entry->covers_all_workers();
+  });
 }
 
 void LaneRecord::put_lanes(wire::Ipv4Address peer, paths::LanesEntry entry) {

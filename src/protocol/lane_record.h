@@ -28,8 +28,6 @@ class LaneRecord {
   const wire::DscpClasses& get_dscp_classes() const { return dscp_classes_; }
   /// Until this time, a marker may overtake earlier frames of its path, which had another DSCP.
   Time get_dscp_change_end();
-  /// Begins the epoch that follows a handover from a release with another flow hash.
-  void start_after_handover();
 
   /// This worker's entry for `peer` in this epoch.
   std::optional<paths::LanesEntry> find_lanes(wire::Ipv4Address peer);
@@ -44,7 +42,7 @@ class LaneRecord {
  private:
   std::optional<paths::LanesEntry> find_entry(const RecordKey& key);
   void put_entry(const RecordKey& key, paths::LanesEntry entry);
-  void load_layout(paths::LayoutEntry::Origin origin);
+  void load_layout();
 
   RuntimeRecord& record_;
   uint32_t worker_index_;

@@ -170,8 +170,8 @@ void LaneTable::add_scan_demands(const Lane& lane, Time now, PathDemands& demand
 
 PathId LaneTable::get_home_path(size_t lane, const PeerSession& session) const {
   const wire::Format format = session.get_target();
-  // A peer that cannot fence has no other defence against a dead path than the hash.
-  if (is_spread_ || !session.can_fence() || session.may_be_unmanaged()) {
+  // Toward an unmanaged peer, the hash is the only defence against a dead path.
+  if (is_spread_ || session.is_unleased() || session.may_be_unmanaged()) {
     return make_path_id(format, lane);
   }
   // The formats get different ports, because the receiver has one digest for each port.
@@ -314,16 +314,10 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
   failed_at_ = changes.has_path_failed ? now : failed_at_;
   if (session.is_unleased() && !earlier_epoch_.is_settled()) {
     // This worker will not hear of a fence, so no other may request one for it.
-    earlier_epoch_.set_paths(0, true);
+    earlier_epoch_.mark_settled();
     record_.put_unleased_epoch(peer_);
     inherit_unleased_paths();
   }
-  visit_paths(earlier_epoch_.get_paths(), [&](PathId path) {
-    if (paths_[path].is_drained(session) || !is_enabled(Safeguard::kRestartDrain)) {
-      earlier_epoch_.on_path_drained(path);
-      is_recorded_ &= !earlier_epoch_.is_settled();
-    }
-  });
   marking_lanes_ = 0;
   has_found_path_ = false;
   for (size_t index = 0; index < kLaneCount; ++index) {
@@ -338,7 +332,7 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
                               (path.is_suspect() && !path.is_healthy() && path.may_be_slow(now));
     changes.switching_lanes |= is_switching ? 1U << index : 0;
   }
-  if (!is_recorded_ && earlier_epoch_.is_recordable()) {
+  if (!is_recorded_ && earlier_epoch_.is_settled()) {
     write_record();
   }
   return changes;
@@ -470,8 +464,6 @@ Time LaneTable::send_requests(const LaneDemand& demand, bool is_active,
   }
   if (demand.holding_lanes != 0 || demand.flushed_formats != 0) {
     deadline = std::min(deadline, earlier_epoch_.send_requests(record_, environment));
-    visit_paths(earlier_epoch_.get_paths(),
-                [&](PathId path) { demands[path].needs_drain = demands[path].is_urgent = true; });
   }
   visit_paths(demand.unconfirmed_paths, [&](PathId path) {
     demands[path].needs_measurement = true;
@@ -539,7 +531,7 @@ Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnviron
 void LaneTable::apply_fenced_paths(PathSet paths, const wire::ControlMessage& reply,
                                    const PeerSession& session, Time now) {
   visit_paths(paths, [&](PathId path) {
-    if (!earlier_epoch_.is_recordable()) {
+    if (!earlier_epoch_.is_settled()) {
       // This may be another fence than the known one, so a marker in flight may have preceded it.
       edit_path(path).on_fence_granted(get_request_time(reply), now);
     } else {
@@ -564,9 +556,8 @@ void LaneTable::on_lease_reply(const wire::ControlMessage& reply, const paths::S
     return;
   }
   paused_paths_ = 0;
-  if (!earlier_epoch_.is_recordable()) {
-    earlier_epoch_.on_lease_reply(status, session, record_);
-    inherit_paths(earlier_epoch_.get_paths(), record_.get_start_time());
+  if (!earlier_epoch_.is_settled()) {
+    earlier_epoch_.on_lease_reply(status, session);
     inherit_unleased_paths();
   }
   visit_paths(paths_.get_used_paths(), [&](PathId path) {
@@ -606,10 +597,6 @@ void LaneTable::on_epoch_fence_reply(const wire::ControlMessage& reply, const pa
                                      const PeerSession& session, Time now) {
   apply_fenced_paths(status.fenced_paths(), reply, session, now);
   earlier_epoch_.on_fence_reply(status);
-}
-
-void LaneTable::inherit_paths(PathSet paths, Time time) {
-  visit_paths(paths, [&](PathId path) { edit_path(path).on_sent(time, false); });
 }
 
 }  // namespace overlay::protocol

@@ -118,16 +118,12 @@ class LaneTable {
 
   void save(state::Peer& saved) const;
   void restore(const state::Peer& saved, uint16_t link_mtu, Time now);
-  /// Takes the state of release 0.2.0, whose lanes held other flows.
-  void restore_earlier_epoch(const state::Peer& saved, const PeerSession& session,
-                             uint16_t link_mtu, Time now);
 
  private:
   using PathDemands = std::array<PathDemand, kPathCount>;
 
   void load_record();
   void write_record();
-  void inherit_paths(PathSet paths, Time time);
   /// Toward an unmanaged peer, each lane of the earlier epoch took its own port in the old format.
   /// The lanes must drain those paths before they leave them. Call before the first frame.
   void inherit_unleased_paths();

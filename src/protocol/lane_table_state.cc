@@ -18,11 +18,10 @@ void LaneTable::load_record() {
       used_paths |= to_path_set(lanes_[lane].get_path());
     }
     was_spread_ = std::cmp_greater(std::popcount(used_paths), kLaneCount / 2);
-    earlier_epoch_.set_paths(entry->inherited_paths(), entry->covers_all_workers());
-    inherit_paths(entry->inherited_paths(), record_.get_start_time());
+    earlier_epoch_.mark_settled();
     is_recorded_ = true;
   } else if (record_.is_settled(peer_)) {
-    earlier_epoch_.set_paths(0, true);
+    earlier_epoch_.mark_settled();
     inherit_unleased_paths();
   }
 }
@@ -40,8 +39,7 @@ void LaneTable::write_record() {
   for (const Lane& lane : lanes_) {
     entry.mutable_lane_paths()->push_back(static_cast<char>(lane.get_path()));
   }
-  entry.set_inherited_paths(earlier_epoch_.get_paths());
-  entry.set_covers_all_workers(earlier_epoch_.covers_all_workers());
+  entry.set_covers_all_workers(true);
   record_.put_lanes(peer_, std::move(entry));
   is_recorded_ = true;
 }
@@ -56,8 +54,7 @@ void LaneTable::save(state::Peer& saved) const {
   }
   visit_paths(paths_.select_paths(&Path::has_state),
               [&](PathId path) { paths_[path].save(*saved.add_paths()); });
-  saved.set_inherited_paths(earlier_epoch_.get_paths());
-  saved.set_covers_all_workers(earlier_epoch_.covers_all_workers());
+  saved.set_covers_all_workers(true);
 }
 
 void LaneTable::restore(const state::Peer& saved, uint16_t link_mtu, Time now) {
@@ -65,7 +62,7 @@ void LaneTable::restore(const state::Peer& saved, uint16_t link_mtu, Time now) {
     return;
   }
   is_loaded_ = is_recorded_ = true;
-  earlier_epoch_.set_paths(saved.inherited_paths(), saved.covers_all_workers());
+  earlier_epoch_.mark_settled();
   check_state(saved.lanes_size() == kLaneCount, "lane count");
   for (size_t index = 0; index < kLaneCount; ++index) {
     lanes_[index].restore(saved.lanes(static_cast<int>(index)));
@@ -74,23 +71,6 @@ void LaneTable::restore(const state::Peer& saved, uint16_t link_mtu, Time now) {
     check_state(saved_path.id() < kPathCount, "path");
     edit_path(saved_path.id()).restore(saved_path, link_mtu, now);
   }
-}
-
-void LaneTable::restore_earlier_epoch(const state::Peer& saved, const PeerSession& session,
-                                      uint16_t link_mtu, Time now) {
-  PathSet used_paths = 0;
-  for (const state::PortLane& saved_lane : saved.port_lanes()) {
-    for (wire::Format format :
-         std::span(wire::kFormats)
-             .first(std::min<size_t>(saved_lane.paths_size(), wire::kFormatCount))) {
-      const PathId path = make_path_id(format, saved_lane.index());
-      edit_path(path).restore(saved_lane.paths(format), link_mtu, now);
-      used_paths |= paths_[path].is_drained(session) ? 0 : to_path_set(path);
-    }
-  }
-  earlier_epoch_.set_paths(used_paths, true);
-  is_loaded_ = true;
-  write_record();
 }
 
 }  // namespace overlay::protocol

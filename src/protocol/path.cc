@@ -97,7 +97,7 @@ bool Path::update_health(const PeerSession& session, Time now) {
                                 now - std::max(round_sent_at_, silent_since_) > verdict_lifetime)) {
     health_ = Health::kAnswering;
   }
-  if (!session.can_fence()) {
+  if (session.is_unleased()) {
     fence_ = Fence::kNone;
   }
   // An idle time cannot show the loss of a frame that closely followed a delivered one.
@@ -124,16 +124,6 @@ bool Path::update_health(const PeerSession& session, Time now) {
     round_sent_at_ = kDistantPast;
   }
   return false;
-}
-
-Time Path::request_silence_proof(PeerSession& session, Time now) const {
-  const Time silent_at = last_sent_ + kSilenceDuration;
-  session.request_format_fence(get_format(id_), now);
-  if (now >= silent_at) {
-    session.request_reply();
-  }
-  // No reply comes from an unmanaged host. The session's next timer run takes the silence as proof.
-  return now < silent_at || session.is_unleased() ? std::max(now, silent_at) : kNever;
 }
 
 Time Path::get_retry_time(const PathDemand& demand, const PeerSession& session, Time now) const {
@@ -180,8 +170,14 @@ Time Path::send_markers(const PathDemand& demand, const PathEnvironment& environ
   const bool needs_probes = demand.needs_measurement && mtu_.needs_round();
   const bool needs_marker = needs_proof || demand.needs_answer || demand.is_switching ||
                             (has_sent_at_resumption(session) && now - last_sent_ < kLeaseDuration);
-  Time deadline =
-      needs_proof && !session.can_fence() ? request_silence_proof(session, now) : kNever;
+  Time deadline = kNever;
+  if (needs_proof && session.is_unleased()) {
+    // No reply comes from an unmanaged host. The session's timers take the silence as proof.
+    deadline = std::max(now, last_sent_ + kSilenceDuration);
+    if (deadline == now) {
+      session.request_reply();
+    }
+  }
   // A host that was managed a moment ago still has its agent, which can settle earlier frames.
   const bool can_mark =
       session.can_mark(get_format(id_)) || (session.is_unleased() && needs_probes);
@@ -206,7 +202,7 @@ Time Path::send_markers(const PathDemand& demand, const PathEnvironment& environ
         // The reply tells whether the peer is there, and whether frames still arrive.
         const wire::Format format = get_format(id_);
         session.request_heartbeat(session.can_send(format, now) ||
-                                          (!session.can_fence() && !session.is_unreachable(format))
+                                          (session.is_unleased() && !session.is_unreachable(format))
                                       ? format
                                       : session.get_target(),
                                   now);
@@ -356,7 +352,7 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
   const bool is_undrainable = health_ >= Health::kDead ||
                               (health_ == Health::kSilent && !session.is_peer_overloaded()) ||
                               !session.can_mark(get_format(id_));
-  if (fence_ != Fence::kNone || !needs_proof || !is_undrainable || !session.can_fence() ||
+  if (fence_ != Fence::kNone || !needs_proof || !is_undrainable || session.is_unleased() ||
       (get_format(id_) == wire::kOldFormat && session.is_handed_back())) {
     return kNever;
   }

@@ -167,8 +167,6 @@ class Path {
   Time get_dead_time() const;
   Time get_health_check_time(const PeerSession& session, Time now) const;
   Time get_retry_time(const PathDemand& demand, const PeerSession& session, Time now) const;
-  /// Toward a peer that cannot fence, silence stands in for a marker that gets no reply.
-  Time request_silence_proof(PeerSession& session, Time now) const;
   /// Returns when the budget allows the next round's probes.
   Time reserve_probes(const PathDemand& demand, const PathEnvironment& environment);
   void start_round(bool has_probes, const PathDemand& demand, const PathEnvironment& environment);

@@ -330,46 +330,6 @@ Time PeerSession::get_renewal_time(Format format) const {
   return std::min(expires_at, tested_at + kMaxHeartbeatInterval);
 }
 
-void PeerSession::request_format_fence(Format format, Time now) {
-  if (!format_fence_ && !is_unleased_ && is_unreachable(format) && get_candidate() != format &&
-      sweep_cookie_.incarnation != 0) {
-    // The peer will discard frames in this format, so none may be sent without a new grant.
-    revoke_grants(format, now);
-    format_fence_ = {format, now, std::exchange(sweep_cookie_, {})};
-  }
-}
-
-Time PeerSession::send_format_fence_request(Time now, RequestSink& sink) {
-  if (format_fence_ && now - format_fence_->requested_at > kSilenceDuration) {
-    format_fence_.reset();
-  }
-  if (!format_fence_) {
-    return kNever;
-  }
-  FormatFence& fence = *format_fence_;
-  if (now >= fence.retry_at) {
-    wire::ControlMessage request = make_request(
-        wire::MessageType::kFenceRequest, fence.format,
-        (monitors_[target_].get_answered_port() + fence.attempt_count) % wire::kLaneCount,
-        fence.requested_at, fence.attempt_count);
-    request.cookie = fence.cookie;
-    sink.send_request(request);
-    fence.retry_at = now + round_trip_.get_timeout(fence.attempt_count++, now);
-  }
-  return fence.retry_at;
-}
-
-bool PeerSession::on_format_fence_reply(const wire::ControlMessage& reply) {
-  if (!format_fence_ || format_fence_->format != reply.format ||
-      get_request_time(reply) != format_fence_->requested_at) {
-    return false;
-  }
-  format_fence_.reset();
-  advance_time(leases_[reply.format].drained_until,
-               reply.is_granted ? get_request_time(reply) : kDistantPast);
-  return reply.is_granted;
-}
-
 void PeerSession::retain_leases(wire::FormatSet used_formats) {
   for (Format format : kFormats) {
     if (!wire::has_format(get_allowed_formats() | used_formats, format)) {
@@ -397,7 +357,7 @@ Time PeerSession::send_requests(Time now, bool is_active, bool has_held_frames, 
       }
     }
   }
-  Time deadline = send_format_fence_request(now, sink);
+  Time deadline = kNever;
   for (Format format : kFormats) {
     if (monitors_[format].is_request_due(now)) {
       send_lease_request(format, now, sink);
@@ -432,7 +392,6 @@ void PeerSession::send_lease_request(Format format, Time now, RequestSink& sink)
                              ? !is_polling_all_formats()
                              : !monitor.is_unreachable() && !is_peer_overloaded_;
   if (may_sweep && is_in_doubt(format) && is_answered_elsewhere(format, now - kLeaseDuration)) {
-    sweep_cookie_ = monitor.get_swept_since() == kNever ? cookie_ : sweep_cookie_;
     monitor.start_sweep(now);
     // The other format has just answered, which says more than the estimate from past delays.
     const Duration sweep_timeout = std::clamp<Duration>(
@@ -562,7 +521,6 @@ void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overl
     reply_format_ = reply.reply_format;
     reply_port_ = reply.reply_lane;
     peer_build_formats_ = reply.build_formats;
-    can_fence_ = wire::has_capability(reply.capabilities, wire::Capability::kPathFences);
     is_peer_overloaded_ = is_peer_overloaded;
   } else if (reply.cookie.incarnation == cookie_.incarnation) {
     cookie_.time_ns = std::max(cookie_.time_ns, reply.cookie.time_ns);
@@ -598,15 +556,10 @@ void PeerSession::on_lease_reply(const wire::ControlMessage& reply, Time now) {
     max_tag_count_ = reply.max_tag_count;
   }
   // The peer read every socket empty after the request arrived.
-  const bool has_fences = wire::has_capability(reply.capabilities, wire::Capability::kPathFences);
   for (Format format : kFormats) {
     FormatMonitor& monitor = monitors_[format];
-    if (!has_fences) {
-      const bool is_open = wire::has_format(reply.open_formats, format);
-      advance_time(leases_[format].drained_until,
-                   request_time - (is_open ? kSilenceDuration : Duration{}));
-    } else if (!wire::has_format(reply.build_formats, format) &&
-               leases_[format].last_sent < request_time - kMaxResendAge) {
+    if (!wire::has_format(reply.build_formats, format) &&
+        leases_[format].last_sent < request_time - kMaxResendAge) {
       // The peer's next build may have the format, so frames under a recent lease need a fence. Its
       // reply also tells which frames to send again.
       advance_time(leases_[format].drained_until, request_time);

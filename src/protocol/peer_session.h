@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "protocol/control_budget.h"
-#include "protocol/format_fence.h"
 #include "protocol/format_monitor.h"
 #include "protocol/lease.h"
 #include "protocol/request_sink.h"
@@ -76,10 +75,6 @@ class PeerSession {
   bool request_heartbeat(wire::Format format, Time now);
   /// Voids the grants for the requests up to `time`. Returns true if that ended a lease.
   bool revoke_grants(wire::Format format, Time time);
-  /// Toward release 0.2.0: asks for a fence of `format` if that is unreachable and another is not.
-  void request_format_fence(wire::Format format, Time now);
-  /// Returns true if it was granted.
-  bool on_format_fence_reply(const wire::ControlMessage& reply);
   /// Gives up leases that the policy no longer allows and that no lane uses.
   void retain_leases(wire::FormatSet used_formats);
 
@@ -114,15 +109,13 @@ class PeerSession {
   wire::FormatSet get_usable_formats() const;
   /// True if a marker in `format` can be expected to be answered.
   bool can_mark(wire::Format format) const;
-  /// False for release 0.2.0 and an unmanaged host. Only silence proves their dead paths empty.
-  bool can_fence() const { return can_fence_ && !is_unleased_; }
   /// Call for each lease reply, with its flag as the peer has set it.
   void on_owner_report(bool is_unmanaged) { has_unmanaged_report_ = is_unmanaged; }
   /// The peer's kernel appears to have the old format's port. This session becomes unleased once
   /// the peer has no fence, so a further fence request would only postpone that.
   bool is_handed_back() const { return has_unmanaged_report_ && may_kernel_have_port(); }
   bool is_peer_overloaded() const { return is_peer_overloaded_; }
-  /// A kernel VXLAN host: it answers nothing and has a configured MTU.
+  /// A kernel VXLAN host: it answers nothing, honors no fence and has a configured MTU.
   bool is_unleased() const { return is_unleased_; }
   /// Only the disk says that the peer is unmanaged, so that needs evidence.
   bool may_be_unmanaged() const {
@@ -170,7 +163,6 @@ class PeerSession {
   void request_cross_check(wire::Format format, Time now);
   void send_from_all_ports(wire::Format format, Time now, RequestSink& sink) const;
   void send_lease_request(wire::Format format, Time now, RequestSink& sink);
-  Time send_format_fence_request(Time now, RequestSink& sink);
   bool is_unmanaged_evidence(const wire::ControlMessage& reply) const;
   void on_unmanaged_evidence(Time request_time);
   void grant_unmanaged_lease(Time granted_at, Time expires_at);
@@ -181,9 +173,6 @@ class PeerSession {
   SendPolicy policy_;
   RoundTripEstimator round_trip_;
   wire::Cookie cookie_;
-  /// The cookie from before the last sweep.
-  wire::Cookie sweep_cookie_;
-  std::optional<FormatFence> format_fence_;
   std::pair<wire::Cookie, Time> first_cookie_;
   Time newest_reply_ = kDistantPast;
   Time newest_lease_reply_ = kDistantPast;
@@ -202,7 +191,6 @@ class PeerSession {
   wire::FormatSet offered_formats_ = wire::kAllFormats;
   wire::FormatSet peer_build_formats_ = 0;
   uint8_t max_tag_count_ = wire::kMaxTagCount;
-  bool can_fence_ = true;
   bool is_peer_overloaded_ = false;
   bool is_unmanaged_ = false;
   bool has_agent_ = false;

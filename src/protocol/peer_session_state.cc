@@ -28,7 +28,6 @@ void PeerSession::save(state::Session& saved) const {
   saved.set_max_tag_count(max_tag_count_);
   saved.set_is_unleased(is_unleased_);
   saved.set_has_agent(has_agent_);
-  saved.set_lacks_fences(!can_fence_);
   saved.set_newest_lease_reply(write_time(newest_lease_reply_));
 }
 
@@ -56,10 +55,7 @@ void PeerSession::restore(const state::Session& saved) {
   max_tag_count_ = saved.max_tag_count();
   is_unleased_ = saved.is_unleased();
   has_agent_ = saved.has_agent();
-  can_fence_ = !saved.lacks_fences();
-  if (saved.has_newest_lease_reply()) {
-    newest_lease_reply_ = read_time(saved.newest_lease_reply());
-  }
+  newest_lease_reply_ = read_time(saved.newest_lease_reply());
 }
 
 }  // namespace overlay::protocol

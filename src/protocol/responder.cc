@@ -23,7 +23,6 @@ Responder::Responder(wire::FormatSet build_formats, uint64_t incarnation, Time n
       offered_formats_(build_formats),
       build_formats_(build_formats),
       incarnation_(incarnation),
-      started_at_(now),
       first_started_at_(now) {
   last_granted_.fill(now);
 }
@@ -82,8 +81,8 @@ Time Responder::get_issue_time(const wire::Cookie& cookie, Time now) const {
   return cookie.incarnation == incarnation_ && issued_at <= now ? issued_at : kDistantPast;
 }
 
-bool Responder::is_fresh(const wire::Cookie& cookie, Time now, Time earliest) const {
-  return get_issue_time(cookie, now) >= std::max(earliest, now - kFormatCloseDelay);
+bool Responder::is_fresh(const wire::Cookie& cookie, Time now) const {
+  return get_issue_time(cookie, now) >= now - kFormatCloseDelay;
 }
 
 ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& request, Time now,
@@ -108,7 +107,7 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
     reply.lane = request.payload.empty() ? request.lane : request.payload[0] % wire::kLaneCount;
     receipts.fill_reply(reply);
     reply.uptime_ns = (now - first_started_at_).count();
-  } else if (wire::has_capability(request.capabilities, wire::Capability::kPathFences)) {
+  } else {
     status.set_fenced_paths(worker.paths.get_fenced_paths());
     status.set_is_overloaded(now - overloaded_at_ < kOverloadDuration);
     set_payload(reply, status);
@@ -126,30 +125,12 @@ ControlMessage Responder::answer_marker(InboundPeer& peer, const ControlMessage&
   return make_reply(peer, request, now, std::move(status));
 }
 
-bool Responder::expire_fences(InboundPaths& inbound, const ControlMessage& request, Time arrived_at,
-                              Time now) const {
-  const PathSet fenced_paths = inbound.get_fenced_paths() & get_format_paths(request.format);
-  if (fenced_paths == 0 ||
-      wire::has_capability(request.capabilities, wire::Capability::kPathFences)) {
-    return true;
-  }
-  if (arrived_at < inbound.get_fenced_at() + kFenceDuration ||
-      !is_fresh(request.cookie, now, inbound.get_fenced_at())) {
-    return false;
-  }
-  inbound.lift_fences(fenced_paths);
-  return true;
-}
-
-ControlMessage Responder::answer_lease(InboundPeer& peer, const ControlMessage& request,
-                                       Time arrived_at, Time now, uint64_t revision,
-                                       bool is_unmanaged) {
+ControlMessage Responder::answer_lease(InboundPeer& peer, const ControlMessage& request, Time now,
+                                       uint64_t revision, bool is_unmanaged) {
   const Format format = request.format;
   InboundPaths& inbound = peer.get_worker(request.worker, now).paths;
   bool is_granted = false;
-  if (!expire_fences(inbound, request, arrived_at, now)) {
-    // Stragglers may still arrive, and new frames could not be told from them.
-  } else if (wire::has_format(offered_formats_, format)) {
+  if (wire::has_format(offered_formats_, format)) {
     is_granted = true;
     last_granted_[format] = now;
   } else if (format == wire::kOldFormat && is_exception_offered(request) &&
@@ -179,20 +160,6 @@ ControlMessage Responder::answer_path_fence(InboundPeer& peer, const ControlMess
   return make_reply(peer, request, now, std::move(status));
 }
 
-ControlMessage Responder::answer_format_fence(InboundPeer& peer, const ControlMessage& request,
-                                              Time now) const {
-  ControlMessage reply = make_reply(peer, request, now);
-  // Any request heard in the format since the cookie was issued shows that it still works, or that
-  // this message is older than a lease.
-  const Time last_heard =
-      std::max(peer.get_worker(request.worker, now).last_heard[request.format], started_at_);
-  reply.is_granted = is_fresh(request.cookie, now, last_heard);
-  if (reply.is_granted) {
-    peer.edit_fences(request.worker, now).fence_paths(get_format_paths(request.format), now);
-  }
-  return reply;
-}
-
 void Responder::save(state::Responder& saved) const {
   saved.set_open_formats(open_formats_);
   for (Time time : last_granted_) {
@@ -209,9 +176,7 @@ void Responder::restore(const state::Responder& saved, uint64_t incarnation) {
   read_format_times(saved.last_granted(), last_granted_);
   last_exception_ = read_time(saved.last_exception());
   is_exception_open_ = saved.is_exception_open();
-  if (saved.has_first_started_at()) {
-    first_started_at_ = read_time(saved.first_started_at());
-  }
+  first_started_at_ = read_time(saved.first_started_at());
 }
 
 }  // namespace overlay::protocol

@@ -48,24 +48,20 @@ class Responder {
                                      Time now) const;
   /// A request had to wait for a long backlog, so packets may be dropped unread.
   void on_overload(Time now) { overloaded_at_ = now; }
-  /// Call these once every packet that arrived before `arrived_at` has been processed, in every
+  /// Call these once every packet that arrived before `request` has been processed, in every
   /// format. A fence then discards nothing that had arrived, and an idle time is true.
   /// `revision` is that of this host's tables, and `is_unmanaged` what they say of it.
   wire::ControlMessage answer_lease(InboundPeer& peer, const wire::ControlMessage& request,
-                                    Time arrived_at, Time now, uint64_t revision = 0,
-                                    bool is_unmanaged = false);
+                                    Time now, uint64_t revision = 0, bool is_unmanaged = false);
   wire::ControlMessage answer_path_fence(InboundPeer& peer, const wire::ControlMessage& request,
                                          Time now) const;
-  /// Release 0.2.0 asks for a fence of all paths of a format.
-  wire::ControlMessage answer_format_fence(InboundPeer& peer, const wire::ControlMessage& request,
-                                           Time now) const;
   /// A reply that the requester may take as a lease for `format` is about to be sent.
   void on_implied_grant(wire::Format format, Time now) { last_granted_[format] = now; }
   wire::Cookie make_cookie(Time now) const {
     return {.incarnation = incarnation_, .time_ns = write_time(now)};
   }
-  /// True if this process issued `cookie` recently, and not before `earliest`.
-  bool is_fresh(const wire::Cookie& cookie, Time now, Time earliest = kDistantPast) const;
+  /// True if this process issued `cookie` recently.
+  bool is_fresh(const wire::Cookie& cookie, Time now) const;
   /// The time of a cookie that this process issued, or else kDistantPast.
   Time get_issue_time(const wire::Cookie& cookie, Time now) const;
 
@@ -73,10 +69,6 @@ class Responder {
   void restore(const state::Responder& saved, uint64_t incarnation);
 
  private:
-  /// Release 0.2.0 lifts no fence with a marker. It expects a fence to last kFenceDuration, and its
-  /// format to be refused meanwhile. Returns false while that is so.
-  bool expire_fences(InboundPaths& inbound, const wire::ControlMessage& request, Time arrived_at,
-                     Time now) const;
   bool is_exception_offered(const wire::ControlMessage& request) const;
 
   wire::FormatSet open_formats_;
@@ -85,7 +77,6 @@ class Responder {
   bool allows_exception_ = false;
   bool is_exception_open_ = false;
   uint64_t incarnation_;
-  Time started_at_;
   /// The receipts begin at this time, which a handover keeps.
   Time first_started_at_;
   Time overloaded_at_ = kDistantPast;

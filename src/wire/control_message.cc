@@ -134,7 +134,7 @@ std::optional<MessageType> peek_message_type(Bytes frame) {
     return std::nullopt;
   }
   const auto type = static_cast<MessageType>(frame[kTypeOffset]);
-  const bool is_known = type <= MessageType::kFenceReply || type == MessageType::kStageNotice ||
+  const bool is_known = type <= MessageType::kMarkerReply || type == MessageType::kStageNotice ||
                         type == MessageType::kReceiptRequest ||
                         type == MessageType::kReceiptReply || is_payload_type(type);
   return is_known ? std::optional(type) : std::nullopt;

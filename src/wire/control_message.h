@@ -21,8 +21,6 @@ enum class MessageType : uint8_t {
   /// A drain marker or, when padded, an MTU probe.
   kMarker = 2,
   kMarkerReply = 3,
-  kFenceRequest = 4,
-  kFenceReply = 5,
   /// The sender's offered formats changed. It has no reply.
   kStageNotice = 8,
   /// Asks for the hashes of the large frames that arrived on a lane.
@@ -31,7 +29,7 @@ enum class MessageType : uint8_t {
 };
 
 constexpr bool is_reply(MessageType type) { return (static_cast<uint8_t>(type) & 1U) != 0; }
-/// True for a type that has only the common fields and a payload. Release 0.2.0 drops it.
+/// True for a type that has only the common fields and a payload.
 constexpr bool is_payload_type(MessageType type) { return static_cast<uint8_t>(type) >= 16; }
 
 /// A reading of the responder's clock. Echoing it proves that a request is recent.

@@ -28,7 +28,7 @@ inline uint32_t get_fingerprint(Bytes frame) {
 }
 
 struct FrameIdentity {
-  /// Release 0.3.0 knows only this, which covers the first kDigestedSize bytes.
+  /// It covers the first kDigestedSize bytes.
   uint32_t fingerprint = kUnknownFingerprint;
   /// It covers all bytes. 0: unknown.
   uint32_t hash = 0;

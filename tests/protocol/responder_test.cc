@@ -29,19 +29,9 @@ class ResponderTest : public ::testing::Test {
                                           .offered_formats = sender_formats,
                                           .cookie = cookie};
     Responder::on_request(peer, request, format, now);
-    const wire::ControlMessage reply = responder.answer_lease(peer, request, now, now);
+    const wire::ControlMessage reply = responder.answer_lease(peer, request, now);
     cookie = reply.cookie;
     return reply.is_granted;
-  }
-
-  bool request_geneve_fence(wire::Cookie echoed_cookie) {
-    now += 1ms;
-    return responder
-        .answer_format_fence(
-            peer,
-            {.type = wire::MessageType::kFenceRequest, .format = kGeneve, .cookie = echoed_cookie},
-            now)
-        .is_granted;
   }
 
   Time now = Time(1h);
@@ -95,7 +85,7 @@ TEST_F(ResponderTest, AnEpochThatWasToldToBeginIsNotFenced) {
   set_payload(request, epoch);
   const Time early_issue_time = now;
   now += 1ms;
-  const wire::ControlMessage reply = responder.answer_lease(peer, request, now, now);
+  const wire::ControlMessage reply = responder.answer_lease(peer, request, now);
   ASSERT_FALSE(reply.is_granted);
   ASSERT_FALSE(parse_payload<paths::Status>(reply).has_earlier_epoch());
 
@@ -136,22 +126,6 @@ TEST_F(ResponderTest, ReopensVxlanForOneVxlanOnlyPeerUntilFinalize) {
   EXPECT_FALSE(request_lease(kVxlan, kVxlanOnly));
   responder.close_formats(now + kFormatCloseDelay);
   EXPECT_FALSE(responder.accepts(peer, kVxlan));
-}
-
-TEST_F(ResponderTest, RefusesAFenceIfTheFormatWasHeardSinceTheCookie) {
-  request_lease(kVxlan);
-  const wire::Cookie cookie_before_sweep = cookie;
-  request_lease(kGeneve);
-  EXPECT_FALSE(request_geneve_fence(cookie_before_sweep));
-}
-
-TEST_F(ResponderTest, GrantsNoLeaseForAFencedFormatWhileStragglersMayArrive) {
-  request_lease(kVxlan);
-  ASSERT_TRUE(request_geneve_fence(cookie));
-  now += kMaxPacketLifetime;
-  EXPECT_FALSE(request_lease(kGeneve));
-  now += 100ms;
-  EXPECT_TRUE(request_lease(kGeneve));
 }
 
 TEST(CloseDelay, CoversALeaseAndAPacketLifetimeAtTheWorstDrift) {

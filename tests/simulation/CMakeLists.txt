@@ -54,7 +54,6 @@ add_simulation_test(open_paused_receiver --seed 9335665 --expect "P6 lost")
 add_simulation_test(open_late_signal --seed 8215390 --expect "P5 late signal")
 add_simulation_test(open_timeout_between_partitions --seed 437 --expect "P6 lost"
   --faults stage,partition,black-hole)
-add_simulation_test(open_signal_after_worker_change --seed 14000219 --expect "P5 late signal")
 add_simulation_test(open_late_beside_filter --seed 15045862 --expect "P7 uncontained delay")
 # An expected failure: journal/bugs/held-frames-meet-closed-format.md.
 add_simulation_test(open_closed_format --seed 14001053 --expect "P1 format mismatch")

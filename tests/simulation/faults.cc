@@ -1,5 +1,7 @@
 #include "tests/simulation/faults.h"
 
+#include "protocol/path_messages.h"
+
 namespace overlay::simulation {
 namespace {
 
@@ -241,7 +243,7 @@ void restart_after_fence(World& world) {
         block_formats(world, pair, world.scheduler.random.draw_choice({kVxlanOnly, kGeneveOnly}));
       }
     });
-    world.underlay.run_after_message(wire::MessageType::kFenceReply, [&world](int receiver, int) {
+    world.underlay.run_after_message(protocol::kPathFenceReply, [&world](int receiver, int) {
       world.scheduler.run_after(world.scheduler.random.draw_duration(1ms, 1s), [&world, receiver] {
         if (Host& host = *world.hosts[receiver]; host.has_process()) {
           host.kill_process();

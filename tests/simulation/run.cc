@@ -1,5 +1,6 @@
 #include "tests/simulation/run.h"
 
+#include "protocol/path_messages.h"
 #include "tests/simulation/fate_checker.h"
 #include "tests/simulation/faults.h"
 #include "wire/move_message.h"
@@ -68,8 +69,8 @@ void inject_faults(World& world, std::vector<Fault>& faults) {
       // The middle of an exchange is too short to hit by chance.
       using enum wire::MessageType;
       world.underlay.run_after_message(
-          random.draw_choice(
-              {kLeaseRequest, kLeaseReply, kMarker, kMarkerReply, kFenceRequest, wire::kMoveBatch}),
+          random.draw_choice({kLeaseRequest, kLeaseReply, kMarker, kMarkerReply,
+                              protocol::kPathFenceRequest, wire::kMoveBatch}),
           [=](int, int) { inject_fault(); });
     } else {
       inject_fault();

@@ -47,7 +47,7 @@ TEST(ControlMessage, FieldsSurviveEncodingAndPadding) {
 
 TEST(ControlMessage, AnyFlippedBitOrTruncationIsRefused) {
   std::vector<ControlMessage> messages = {{.type = MessageType{32}, .payload = {1, 2, 3}}};
-  for (const uint8_t type : {0, 1, 2, 3, 4, 5, 8}) {
+  for (const uint8_t type : {0, 1, 2, 3, 8}) {
     messages.push_back({.type = MessageType{type}});
     messages.push_back({.type = MessageType{type}, .capabilities = 5, .payload = {1}});
   }
