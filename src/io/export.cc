@@ -8,7 +8,7 @@
 namespace overlay::io {
 namespace {
 
-constexpr uint32_t kStateVersion = 1;
+constexpr uint32_t kMaxStateVersion = 2;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ uint32_t ExportWriter::add_descriptor(const common::FileDescriptor& descriptor) 
 }
 
 ExportedDevice ExportWriter::finish_export() {
-  state_.set_version(kStateVersion);
+  require_version(1);
   return {state_.SerializeAsString(), std::move(descriptors_)};
 }
 
@@ -30,9 +30,10 @@ ExportReader::ExportReader(ExportedDevice exported, state::Device::KindCase expe
   if (!state_.ParseFromString(exported.state)) {
     throw std::runtime_error("the exported device state is malformed");
   }
-  if (state_.version() != kStateVersion) {
-    throw std::runtime_error(fmt::format("the exported device state has version {}, expected {}",
-                                         state_.version(), kStateVersion));
+  if (state_.version() == 0 || state_.version() > kMaxStateVersion) {
+    throw std::runtime_error(
+        fmt::format("the exported device state has version {}, expected 1 to {}", state_.version(),
+                    kMaxStateVersion));
   }
   if (state_.kind_case() != expected_kind) {
     throw std::runtime_error(

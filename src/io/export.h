@@ -12,6 +12,10 @@ class ExportWriter {
   state::Device& get_state() { return state_; }
   /// Duplicates `descriptor`, which may be invalid, and returns the reference to it.
   uint32_t add_descriptor(const common::FileDescriptor& descriptor);
+  /// Makes a reader that knows only earlier versions refuse the state.
+  void require_version(uint32_t version) {
+    state_.set_version(std::max(state_.version(), version));
+  }
   ExportedDevice finish_export();
 
  private:

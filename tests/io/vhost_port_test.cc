@@ -62,8 +62,10 @@ TEST_F(VhostPortTest, MergesBuffersAndWaitsUntilAFrameFits) {
 }
 
 TEST_F(VhostPortTest, FrameThatNeedsTooManyDescriptorsDoesNotStopTheRing) {
-  guest_.post_buffers(2, std::vector<uint32_t>(100, 10), true);
-  EXPECT_EQ(send_batch(*port_, {make_frame(1500), frame_}), 2);
+  guest_.post_buffers(3, std::vector<uint32_t>(100, 6), true);
+  EXPECT_EQ(send_batch(*port_, {make_frame(1600)}), 1);
+  poller_.dispatch_events({});
+  EXPECT_EQ(send_batch(*port_, {frame_}), 1);
   EXPECT_THAT(guest_.take_received_frames(), ElementsAre(frame_));
   EXPECT_EQ(get_counter(*port_, "corrupt_rings"), 0);
 }

@@ -14,6 +14,8 @@ namespace {
 /// A front end also passes through the started but disabled state whenever it reconnects, resumes
 /// or stops for a migration. The frames in the ring must survive that.
 constexpr std::chrono::nanoseconds kDiscardDelay = std::chrono::milliseconds(500);
+/// For an idle queue without kicks. Polling it continuously would cost its host a core.
+constexpr std::chrono::nanoseconds kPollInterval = std::chrono::microseconds(500);
 
 /// Another worker holds `mutex` for one batch, which is shorter than a sleep and its wakeup. The
 /// spin is bounded, because that worker may have been preempted.
@@ -150,6 +152,9 @@ void Backend::reconfigure_queues(const std::function<void()>& change) {
   try {
     change();
     create_queues();
+    if (session_) {
+      session_->acknowledge_request(/*is_success=*/true);
+    }
   } catch (const std::runtime_error& error) {
     report_error(error);
     destroy_queues();
@@ -164,9 +169,13 @@ void Backend::create_queues() {
   }
   if (session_->is_queue_running(kReceiveQueue)) {
     session_->restore_lost_features();
+    Virtqueue::apply_base_index(session_->get_memory(), session_->get_queue(kReceiveQueue));
     receive_queue_.emplace(session_->get_memory(), session_->get_queue(kReceiveQueue),
                            session_->get_features(), receive_counters_, on_oversize_);
-    watch_kicks(kReceiveQueue, callbacks_.on_state_changed);
+    watch_kicks(kReceiveQueue, [this] {
+      receive_queue_->resume_after_long_chain();
+      callbacks_.on_state_changed();
+    });
   }
   if (is_discarding_ || session_->is_queue_running(kTransmitQueue)) {
     create_transmit_queue();
@@ -176,6 +185,7 @@ void Backend::create_queues() {
 }
 
 void Backend::create_transmit_queue() {
+  Virtqueue::apply_base_index(session_->get_memory(), session_->get_queue(kTransmitQueue));
   transmit_queue_.emplace(session_->get_memory(), session_->get_queue(kTransmitQueue),
                           session_->get_features(), transmit_counters_, max_frame_size_);
   watch_kicks(kTransmitQueue, callbacks_.on_readable);
@@ -185,6 +195,31 @@ void Backend::create_transmit_queue() {
 void Backend::watch_kicks(uint32_t queue_index, const std::function<void()>& callback) {
   kick_watches_[queue_index] = poller_->watch_descriptor(
       session_->get_queue(queue_index).kick.get(), Poller::Trigger::kEdge, callback);
+  if (session_->get_queue(queue_index).is_polled) {
+    start_poll_timer();
+  }
+}
+
+void Backend::start_poll_timer() {
+  if (!poll_timer_) {
+    poll_timer_ = common::check_descriptor(
+        ::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "create timerfd");
+  }
+  const itimerspec period = {{0, kPollInterval.count()}, {0, kPollInterval.count()}};
+  ::timerfd_settime(poll_timer_.get(), 0, &period, nullptr);
+  poll_watch_ = {};
+  // The timer stops by itself once nothing reads it.
+  poll_watch_ = poller_->watch_descriptor(poll_timer_.get(), Poller::Trigger::kLevel, [this] {
+    uint64_t expiration_count = 0;
+    [[maybe_unused]] const ssize_t ignored_size =
+        ::read(poll_timer_.get(), &expiration_count, sizeof(expiration_count));
+    if (transmit_queue_ && transmit_queue_->count_pending() != 0) {
+      callbacks_.on_readable();
+    }
+    if (is_waiting_for_space_.exchange(false)) {
+      callbacks_.on_state_changed();
+    }
+  });
 }
 
 void Backend::schedule_discard() {
@@ -204,6 +239,7 @@ void Backend::destroy_queues() {
   is_discarding_ = false;
   discard_watch_ = {};
   kick_watches_ = {};
+  poll_watch_ = {};
   if (receive_queue_) {
     session_->get_queue(kReceiveQueue).base_index = receive_queue_->get_position();
   }
@@ -216,6 +252,7 @@ void Backend::destroy_queues() {
 
 void Backend::end_session() {
   socket_watch_ = {};
+  session_->acknowledge_request(/*is_success=*/false);
   // Another process may hold a duplicate of the connection, from a handover that is under way.
   ::shutdown(session_->get_connection(), SHUT_RDWR);
   session_.reset();
@@ -281,6 +318,7 @@ void Backend::commit_frames() {
 
 bool Backend::request_space_notification() {
   const std::lock_guard lock(mutex_);
+  is_waiting_for_space_ = true;
   return !receive_queue_ || receive_queue_->enable_kicks();
 }
 

@@ -75,6 +75,7 @@ class Backend final : public Link {
   void create_queues();
   void create_transmit_queue();
   void watch_kicks(uint32_t queue_index, const std::function<void()>& callback);
+  void start_poll_timer();
   void schedule_discard();
   void destroy_queues();
   void end_session();
@@ -97,6 +98,10 @@ class Backend final : public Link {
   DeviceCallbacks callbacks_;
   Poller::Watch socket_watch_;
   std::array<Poller::Watch, kQueueCount> kick_watches_;
+  /// Stands in for the kicks of polled queues.
+  common::FileDescriptor poll_timer_;
+  Poller::Watch poll_watch_;
+  std::atomic<bool> is_waiting_for_space_ = false;
 
   std::optional<TransmitQueue> transmit_queue_;
   QueueCounters transmit_counters_;

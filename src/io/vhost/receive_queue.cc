@@ -1,6 +1,7 @@
 #include "io/vhost/receive_queue.h"
 
 #include "io/copy.h"
+#include "io/vhost/interrupt.h"
 #include "wire/inner_frame.h"
 
 namespace overlay::io::vhost {
@@ -26,6 +27,7 @@ ReceiveQueue::ReceiveQueue(const GuestMemory& memory, const QueueConfig& config,
                            QueueCounters& counters, OversizeHandler on_oversize)
     : Virtqueue(memory, config, features, counters),
       can_merge_buffers_((features & kFeatureMergeableBuffers) != 0),
+      kick_descriptor_(config.kick.get()),
       on_oversize_(std::move(on_oversize)) {}
 
 size_t ReceiveQueue::reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) {
@@ -33,7 +35,8 @@ size_t ReceiveQueue::reserve_frames(std::span<const uint32_t> frame_sizes, uint8
   size_t count = reserve_in_place(frame_sizes, buffers);
   max_available_count_ = std::max<uint16_t>(max_available_count_, available_index_ - first_index);
   // Once a frame has needed the slow path, the rest of its batch takes it too.
-  for (; count < frame_sizes.size() && next_index_ != available_index_ && !oversize_frame_;
+  for (; count < frame_sizes.size() && next_index_ != available_index_ && !oversize_frame_ &&
+         !is_paused_.load(std::memory_order_relaxed);
        ++count) {
     if (buffers[count] = reserve_chains(frame_sizes[count]); buffers[count] == nullptr) {
       break;
@@ -77,7 +80,7 @@ uint8_t* ReceiveQueue::reserve_chains(uint32_t frame_size) {
   }
   const size_t first_segment = segments_.size();
   const size_t max_buffer_count = can_merge_buffers_ ? index_mask_ + 1 : 1;
-  size_t descriptor_budget = kMaxDescriptorsPerFrame;
+  size_t descriptor_budget = get_max_chain_length();
   uint32_t remaining_size = net_header_size_ + frame_size;
   uint16_t buffer_count = 0;
   while (remaining_size > 0 && buffer_count < max_buffer_count && descriptor_budget > 0) {
@@ -104,6 +107,10 @@ uint8_t* ReceiveQueue::reserve_chains(uint32_t frame_size) {
   const uint32_t max_frame_size = frame_size - std::min(remaining_size, frame_size);
   if (remaining_size > 0 && must_wait_for_fragment_buffers(frame_size, max_frame_size)) {
     return nullptr;
+  }
+  if (get_max_chain_length() - descriptor_budget > kMaxShortChainLength) {
+    is_paused_ = true;
+    signal_interrupt(kick_descriptor_);
   }
   uint8_t* frame = arena_.allocate_frame(frame_size);
   if (remaining_size > 0) {

@@ -26,6 +26,9 @@ class ReceiveQueue : public Virtqueue {
   /// Sizes are at most kMaxLinkFrameSize.
   size_t reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers);
   void commit_frames();
+  /// A frame that needs more than kMaxShortChainLength descriptors pauses the queue and kicks it.
+  /// Call this for each kick. It needs no lock.
+  void resume_after_long_chain() { is_paused_.store(false, std::memory_order_relaxed); }
 
  private:
   /// A frame that is written to the arena first, and then copied to `segments_` with its header.
@@ -51,6 +54,8 @@ class ReceiveQueue : public Virtqueue {
   bool reserve_fragments(OversizeFrame oversize);
 
   bool can_merge_buffers_;
+  int kick_descriptor_;
+  std::atomic<bool> is_paused_ = false;
   /// The virtio-net headers of the frames that are written in place.
   std::array<uint8_t*, datapath::kBatchSize> headers_;
   size_t header_count_ = 0;

@@ -1,6 +1,7 @@
 #include "io/vhost/session.h"
 
 #include <fmt/format.h>
+#include <sys/eventfd.h>
 
 #include <cstring>
 #include <filesystem>
@@ -25,6 +26,13 @@ uint64_t check_features(uint64_t features, uint64_t offered_features) {
         fmt::format("feature bits {:#x} were not offered", features & ~offered_features));
   }
   return features;
+}
+
+/// True for the requests for which Session::apply_request() returns a value.
+bool has_own_reply(Request request) {
+  return request == Request::kGetFeatures || request == Request::kGetProtocolFeatures ||
+         request == Request::kGetQueueCount || request == Request::kSetLogBase ||
+         request == Request::kGetRingBase;
 }
 
 /// Adding another kind of descriptor to epoll can fail at any time, also in a later process.
@@ -56,7 +64,10 @@ Session::Session(const state::VhostSession& state, ExportReader& reader)
         .used_address = queue.used_address(),
         .log_address = queue.has_log_address() ? std::optional(queue.log_address()) : std::nullopt,
         .base_index = static_cast<uint16_t>(queue.base_index()),
+        .is_base_pending = queue.is_base_pending(),
+        .skipped_count = static_cast<uint16_t>(queue.skipped_count()),
         .enabled = queue.enabled(),
+        .is_polled = queue.is_polled(),
         .kick = reader.take_optional_descriptor(queue.kick()),
         .call = reader.take_optional_descriptor(queue.call()),
     };
@@ -82,7 +93,13 @@ void Session::export_state(state::VhostSession& state, ExportWriter& writer) con
       queue.set_log_address(*config.log_address);
     }
     queue.set_base_index(config.base_index);
+    queue.set_is_base_pending(config.is_base_pending);
+    queue.set_skipped_count(config.skipped_count);
     queue.set_enabled(config.enabled);
+    queue.set_is_polled(config.is_polled);
+    if (config.is_polled || config.skipped_count != 0) {
+      writer.require_version(2);
+    }
     queue.set_kick(writer.add_descriptor(config.kick));
     queue.set_call(writer.add_descriptor(config.call));
   }
@@ -166,13 +183,21 @@ Session::ReadResult Session::read_message() {
 
 void Session::handle_message() {
   const MessageHeader header = get_header();
-  const std::optional<uint64_t> reply = apply_request(header.request);
-  if (reply || (header.flags & kFlagNeedReply) != 0) {
-    send_reply(header.request, reply.value_or(0));
+  if ((header.flags & kFlagNeedReply) != 0 && !has_own_reply(header.request)) {
+    unacknowledged_request_ = header.request;
+  }
+  if (const std::optional<uint64_t> reply = apply_request(header.request)) {
+    send_reply(header.request, *reply);
   }
   message_.clear();
   for (common::FileDescriptor& unused : std::exchange(message_descriptors_, {})) {
     reclaim_file(std::move(unused));
+  }
+}
+
+void Session::acknowledge_request(bool is_success) {
+  if (const auto request = std::exchange(unacknowledged_request_, std::nullopt)) {
+    send_reply(*request, is_success ? 0 : 1, /*may_fail=*/!is_success);
   }
 }
 
@@ -209,9 +234,12 @@ std::optional<uint64_t> Session::apply_request(Request request) {
     case Request::kSetRingAddresses:
       set_ring_addresses();
       break;
-    case Request::kSetRingBase:
-      get_queue(get_payload<RingState>().queue_index).base_index = get_payload<RingState>().value;
+    case Request::kSetRingBase: {
+      QueueConfig& queue = get_queue(get_payload<RingState>().queue_index);
+      queue.base_index = get_payload<RingState>().value;
+      queue.is_base_pending = true;
       break;
+    }
     case Request::kGetRingBase: {
       const uint32_t queue_index = get_payload<RingState>().queue_index;
       QueueConfig& queue = get_queue(queue_index);
@@ -259,19 +287,23 @@ void Session::set_ring_descriptor(Request request) {
   const auto payload = get_payload<uint64_t>();
   QueueConfig& queue = get_queue(payload & kRingIndexMask);
   if (request == Request::kSetRingKick) {
-    queue.kick = check_eventfd(take_descriptor(0));
+    queue.is_polled = (payload & kRingNoDescriptor) != 0;
+    queue.kick = queue.is_polled
+                     ? common::check_descriptor(::eventfd(0, EFD_CLOEXEC), "create eventfd")
+                     : check_eventfd(take_descriptor(0));
   } else {
     queue.call = (payload & kRingNoDescriptor) != 0 ? common::FileDescriptor() : take_descriptor(0);
   }
 }
 
-void Session::send_reply(Request request, uint64_t value) const {
+void Session::send_reply(Request request, uint64_t value, bool may_fail) const {
   const MessageHeader header = {request, kFlagVersion | kFlagReply, sizeof(value)};
   std::array<uint8_t, sizeof(header) + sizeof(value)> reply;
   std::memcpy(reply.data(), &header, sizeof(header));
   std::memcpy(reply.data() + sizeof(header), &value, sizeof(value));
   if (common::send_with_descriptors(connection_.get(), reply, {}, MSG_DONTWAIT) !=
-      std::ssize(reply)) {
+          std::ssize(reply) &&
+      !may_fail) {
     throw ProtocolError("the front end does not read its replies");
   }
 }

@@ -19,8 +19,11 @@ class Session {
   /// Reads toward the next message without blocking. Throws if its header is invalid.
   ReadResult read_message();
   /// Applies and answers a complete message. No Virtqueue may refer to the session meanwhile.
-  /// Throws if the message is invalid.
+  /// Throws if the message is invalid. Call acknowledge_request() afterwards in either case.
   void handle_message();
+  /// Sends the status that the last message has asked for with kFlagNeedReply, if any. Throws only
+  /// if `is_success` is true.
+  void acknowledge_request(bool is_success);
 
   /// QEMU 7.2 forgets the features that its guest negotiates, or brings from a migration, while no
   /// backend is connected, and later sets none. This replaces them with what the receive queue
@@ -47,11 +50,13 @@ class Session {
   void set_memory_table();
   void set_ring_addresses();
   void set_ring_descriptor(Request request);
-  void send_reply(Request request, uint64_t value) const;
+  /// Throws if the socket is full, unless `may_fail` is true.
+  void send_reply(Request request, uint64_t value, bool may_fail = false) const;
 
   common::FileDescriptor connection_;
   std::vector<uint8_t> message_;
   std::vector<common::FileDescriptor> message_descriptors_;
+  std::optional<Request> unacknowledged_request_;
   uint64_t features_ = 0;
   uint64_t protocol_features_ = 0;
   GuestMemory memory_;

@@ -18,7 +18,7 @@ void TransmitQueue::complete_interrupted_batch() {
   bool is_recorded = count <= datapath::kBatchSize && count_available(count) == count;
   for (uint16_t offset = 0; is_recorded && offset < count; ++offset) {
     const uint16_t index = used_index_ + offset;
-    is_recorded = load_once(used_[index & index_mask_].head) == load_head(index);
+    is_recorded = load_once(get_used_element(index).head) == load_head(index);
   }
   if (is_recorded) {
     next_index_ += count;
@@ -54,6 +54,8 @@ size_t TransmitQueue::read_frames(std::span<wire::Bytes> frames) {
       break;
     } else if (const wire::Bytes frame = read_chain(head); !frame.empty()) {
       frames[frame_count++] = frame;
+    } else if (is_copying()) {
+      break;
     }
     write_used_element(index, head, 0);
   }
@@ -67,10 +69,13 @@ size_t TransmitQueue::read_frames(std::span<wire::Bytes> frames) {
 }
 
 wire::Bytes TransmitQueue::read_chain(uint16_t head) {
+  if (is_copying()) {
+    return continue_copy();
+  }
   segments_.clear();
-  size_t descriptor_budget = kMaxDescriptorsPerFrame;
+  size_t descriptor_budget = get_max_chain_length();
   const bool is_valid = append_chain(head, 0, descriptor_budget);
-  batch_descriptor_count_ += segments_.size();
+  batch_descriptor_count_ += get_max_chain_length() - descriptor_budget;
   if (!is_valid) {
     ++counters_.invalid_buffers;
     return {};
@@ -92,12 +97,27 @@ wire::Bytes TransmitQueue::read_chain(uint16_t head) {
     prefetch_frame_head<Access::kRead>(segments_.back().data, frame_size);
     return {segments_.back().data, frame_size};
   }
+  if (segments_.size() > kMaxDescriptorsPerBatch) {
+    copied_frame_.clear();
+    return continue_copy();
+  }
   uint8_t* frame = arena_.allocate_frame(frame_size);
   uint8_t* output = frame;
   for (const Segment& segment : segments_) {
     output = copy_bytes(output, {segment.data, segment.size});
   }
   return {frame, frame_size};
+}
+
+wire::Bytes TransmitQueue::continue_copy() {
+  // `copied_frame_` holds one frame, so no other chain may follow in this batch.
+  batch_descriptor_count_ = kMaxDescriptorsPerBatch;
+  const size_t count = std::min(segments_.size() - copied_segment_count_, kMaxDescriptorsPerBatch);
+  for (const Segment& segment : std::span(segments_).subspan(copied_segment_count_, count)) {
+    copied_frame_.insert(copied_frame_.end(), segment.data, segment.data + segment.size);
+  }
+  copied_segment_count_ = (copied_segment_count_ + count) % segments_.size();
+  return is_copying() ? wire::Bytes() : wire::Bytes(copied_frame_);
 }
 
 }  // namespace overlay::io::vhost

@@ -34,13 +34,18 @@ class TransmitQueue : public Virtqueue {
 
   uint16_t& get_consumed_index() { return *reinterpret_cast<uint16_t*>(used_ + index_mask_ + 1); }
   void complete_interrupted_batch();
-  /// Empty if the chain is dropped.
+  /// Empty if the chain is dropped, or if is_copying() has become true.
   wire::Bytes read_chain(uint16_t head);
+  /// Copies the next of `segments_`, which are too many for one batch. Empty until the last.
+  wire::Bytes continue_copy();
+  bool is_copying() const { return copied_segment_count_ != 0; }
 
   size_t max_frame_size_;
   FrameArena arena_;
   /// Those that read_chain() has followed in this batch.
   size_t batch_descriptor_count_ = 0;
+  std::vector<uint8_t> copied_frame_;
+  size_t copied_segment_count_ = 0;
 };
 
 }  // namespace overlay::io::vhost

@@ -56,6 +56,7 @@ Virtqueue::Virtqueue(const GuestMemory& memory, const QueueConfig& config, uint6
     : memory_(memory),
       counters_(counters),
       index_mask_(config.size - 1),
+      skipped_count_(config.skipped_count),
       net_header_size_((features & (kFeatureVersion1 | kFeatureMergeableBuffers)) != 0
                            ? kNetHeaderSize
                            : kLegacyNetHeaderSize),
@@ -68,8 +69,26 @@ Virtqueue::Virtqueue(const GuestMemory& memory, const QueueConfig& config, uint6
   available_ = reinterpret_cast<const uint16_t*>(available_header_ + 1);
   used_header_ = reinterpret_cast<RingHeader*>(rings.used.data());
   used_ = reinterpret_cast<UsedElement*>(used_header_ + 1);
-  available_index_ = next_index_ = used_index_ = load_once(used_header_->index);
+  available_index_ = next_index_ = used_index_ = load_once(used_header_->index) + skipped_count_;
   store_used_flags(kSuppressNotifications);
+}
+
+void Virtqueue::apply_base_index(const GuestMemory& memory, QueueConfig& config) {
+  if (!std::exchange(config.is_base_pending, false)) {
+    return;
+  }
+  const Rings rings = locate_rings(memory, config);
+  const auto load_index = [](wire::MutableBytes ring) {
+    return load_once(reinterpret_cast<const RingHeader*>(ring.data())->index);
+  };
+  const uint16_t used_index = load_index(rings.used);
+  const uint16_t skipped_count = config.base_index - used_index;
+  // A front end that reconnects may not know the position. DPDK's then sends 0, and an index
+  // outside the available buffers would repeat frames or read stale descriptors.
+  const bool is_valid =
+      skipped_count <= static_cast<uint16_t>(load_index(rings.available) - used_index) &&
+      (config.base_index != 0 || skipped_count == config.skipped_count);
+  config.skipped_count = is_valid ? skipped_count : 0;
 }
 
 void Virtqueue::prefault_rings(const GuestMemory& memory, const QueueConfig& config) {
@@ -161,7 +180,7 @@ void Virtqueue::publish_used() {
     return;
   }
   used_index_ = next_index_;
-  __atomic_store_n(&used_header_->index, used_index_, __ATOMIC_RELEASE);
+  __atomic_store_n(&used_header_->index, used_index_ - skipped_count_, __ATOMIC_RELEASE);
   log_used_ring();
   order_store_before_load();
   if ((load_once(available_header_->flags) & kSuppressNotifications) == 0) {

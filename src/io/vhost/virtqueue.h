@@ -2,7 +2,8 @@
 // value is loaded once and then validated.
 //
 // Buffers are used in the order in which they became available. Between batches the used index is
-// therefore the whole position of a queue, and a new process resumes from guest memory alone.
+// therefore the whole position of a queue, and a new process resumes from guest memory and the
+// QueueConfig alone. All indexes here are those of the available ring.
 #pragma once
 
 #include <atomic>
@@ -33,9 +34,15 @@ struct QueueConfig {
   uint64_t used_address = 0;
   /// The guest-physical address under which writes to the used ring are logged.
   std::optional<uint64_t> log_address;
-  /// Only reported back, for a queue that is stopped.
+  /// The next index of the available ring, while no Virtqueue exists.
   uint16_t base_index = 0;
+  /// The front end has set `base_index`, and `skipped_count` does not reflect that yet.
+  bool is_base_pending = false;
+  /// The position's lead over the used index: buffers that another backend took and never returned.
+  uint16_t skipped_count = 0;
   bool enabled = false;
+  /// The front end does not kick, and `kick` is the backend's own eventfd.
+  bool is_polled = false;
   /// A queue is started while it has a kick descriptor.
   common::FileDescriptor kick;
   common::FileDescriptor call;
@@ -53,12 +60,15 @@ struct QueueCounters {
 
 class Virtqueue {
  public:
-  /// Bounds the work that a guest can demand per frame.
-  static constexpr size_t kMaxDescriptorsPerFrame = 128;
+  /// A longer chain is served in a way that lets the worker serve other ports in between.
+  static constexpr size_t kMaxShortChainLength = 128;
 
   /// Throws ProtocolError if a ring is misaligned or outside `memory`.
   Virtqueue(const GuestMemory& memory, const QueueConfig& config, uint64_t features,
             QueueCounters& counters);
+
+  /// Derives `skipped_count` from a pending base index. Call it before the constructor.
+  static void apply_base_index(const GuestMemory& memory, QueueConfig& config);
 
   /// Creates the page table entries of the rings without accessing them.
   static void prefault_rings(const GuestMemory& memory, const QueueConfig& config);
@@ -103,8 +113,16 @@ class Virtqueue {
     return cached_range_.translate_buffer(address, size);
   }
 
+  UsedElement& get_used_element(size_t index) const {
+    return used_[(index - skipped_count_) & index_mask_];
+  }
   void write_used_element(uint16_t index, uint32_t head, uint32_t written_size) {
-    used_[index & index_mask_] = {head, written_size};
+    get_used_element(index) = {head, written_size};
+  }
+
+  /// The virtio specification limits a chain to the size of its queue.
+  size_t get_max_chain_length() const {
+    return std::max<size_t>(index_mask_ + 1, kMaxShortChainLength);
   }
 
   /// Loads the next `count` heads, and prefetches their descriptors and used elements. The guest's
@@ -116,7 +134,7 @@ class Virtqueue {
       __builtin_prefetch(&available_[(next_index_ + std::min(offset, count - 1)) & index_mask_]);
     }
     for (size_t offset = 0; offset < count + kElementsPerLine - 1; offset += kElementsPerLine) {
-      common::prefetch_for_write(&used_[(next_index_ + std::min(offset, count - 1)) & index_mask_]);
+      common::prefetch_for_write(&get_used_element(next_index_ + std::min(offset, count - 1)));
     }
     const uint16_t* available = available_;
     const Descriptor* descriptors = descriptors_;
@@ -146,6 +164,7 @@ class Virtqueue {
   /// The region of the latest buffer.
   AddressRange cached_range_;
   uint16_t index_mask_;
+  uint16_t skipped_count_;
   uint16_t available_index_;
   uint16_t next_index_;
   uint16_t used_index_;
