@@ -12,13 +12,11 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "common/program.h"
 #include "common/system_error.h"
 #include "common/unix_socket.h"
-#include "daemon/admin_channel.h"
 #include "daemon/link_watch.h"
 #include "io/table_backup.h"
 #include "io/tap/interface.h"
@@ -28,7 +26,6 @@ namespace {
 
 constexpr std::string_view kFetchRequest = "?";
 constexpr std::string_view kStartRequest = "+";
-constexpr std::string_view kCloseLocalRequest = "-";
 constexpr protocol::Duration kLocalDeviceTimeout = std::chrono::seconds(6);
 constexpr protocol::Duration kCheckInterval = std::chrono::seconds(1);
 constexpr timeval kSocketTimeout = {.tv_sec = 2};
@@ -182,8 +179,6 @@ class DeviceKeeper {
     const common::FileDescriptor connection(::accept(STDIN_FILENO, nullptr, nullptr));
     if (connection) {
       has_recent_request_ = true;
-      // An unread status may be that of the client's predecessor.
-      status_channel_.reset();
       serve_request(connection.get());
     } else if (descriptors_.empty()) {
       common::throw_system_error("accept a connection on standard input", errno);
@@ -210,8 +205,6 @@ class DeviceKeeper {
       });
     } else if (request.state == kStartRequest) {
       is_start_announced_ = true;
-    } else if (request.state == kCloseLocalRequest) {
-      local_devices_.clear();
     } else if (request.descriptors.empty()) {
       descriptors_.erase(request.state);
       local_devices_.erase(request.state);
@@ -237,44 +230,9 @@ class DeviceKeeper {
     }
   }
 
-  /// It does not block, because overlayd may be stopped or waiting for this process.
-  void request_status() {
-    try {
-      AdminChannel channel = AdminChannel::connect_to_daemon(get_socket_path().parent_path());
-      admin::Request request;
-      request.set_version(kAdminVersion);
-      request.mutable_get_status();
-      channel.send_message(request);
-      status_channel_ = std::move(channel);
-    } catch (const std::runtime_error&) {
-      status_channel_.reset();  // overlayd is down.
-    }
-  }
-
-  /// Releases 0.2.0 and 0.3.0 do not update the table, so it would block each of their new ports.
-  void remove_stale_port_filter() {
-    if (status_channel_ && status_channel_->wait_until_readable({})) {
-      try {
-        admin::Response response;
-        std::exchange(status_channel_, std::nullopt)->receive_message(response, {});
-        const std::string version = nlohmann::json::parse(response.status_json()).at("version");
-        if (version == "0.2.0" || version == "0.3.0") {
-          port_filter_backup_.remove_table();
-        }
-      } catch (const std::exception& error) {
-        spdlog::warn("cannot check whether the table bridge overlayd is stale: {}", error.what());
-      }
-    }
-    // On an adopted host, an overlayd that updates the table connects once a second.
-    if (!status_channel_ && !has_recent_request_ && port_filter_backup_.has_backup()) {
-      request_status();
-    }
-  }
-
   void release_resources() {
     timer_.start(kCheckInterval);
     link_watch_.update_isolation();
-    remove_stale_port_filter();
     update_port_filter_backup();
     std::erase_if(descriptors_, [](const auto& entry) {
       return !io::tap::is_in_other_namespace(entry.second[0].get());
@@ -303,7 +261,6 @@ class DeviceKeeper {
   io::Poller::Watch ruleset_watch_ = loop_.watch_descriptor(
       port_filter_backup_.get_descriptor(), [this] { update_port_filter_backup(); });
   std::string backup_error_;
-  std::optional<AdminChannel> status_channel_;
   const ino_t socket_inode_ = get_socket_inode();
   std::map<std::string, std::vector<common::FileDescriptor>> descriptors_;
   std::map<std::string, LocalDevice> local_devices_;
@@ -390,13 +347,6 @@ void DeviceKeeperClient::close_descriptor(const std::string& name) {
   if (const common::FileDescriptor connection = connect_to_keeper();
       connection && send_message(connection.get(), name)) {
     receive_message(connection.get());
-  }
-}
-
-void DeviceKeeperClient::close_local_descriptors() const {
-  resume_keeper();
-  if (const common::FileDescriptor connection = connect_to_keeper()) {
-    send_message(connection.get(), kCloseLocalRequest);
   }
 }
 

@@ -6,7 +6,6 @@
 //   device's frames while it has no descriptor.
 // - nftables tables that close guests' bridges, and that `nft flush ruleset` leaves.
 // - A backup of an adopted host's table `bridge overlayd`, which it restores after that command.
-//   It deletes the table if release 0.2.0 or 0.3.0 answers on admin.sock.
 //
 // It listens on RUNTIME_DIRECTORY/devices.sock. Under systemd that is overlay-devices.socket, and
 // otherwise overlayd starts it. Each connection has at most one request:
@@ -14,7 +13,6 @@
 //   NAME, descriptors                 keep a TAP device, and the write end of a pipe with it
 //   NAME                              close it
 //   "?"                               get all TAP devices
-//   "-"                               close all local TAP devices
 //   "+"                               the next process to open RUNTIME_DIRECTORY/lock will send "?"
 //
 // The NAME of a local device starts with kLocalDevicePrefix. A device has only one open file, and
@@ -45,8 +43,6 @@ class DeviceKeeperClient {
   void remove_descriptor(const std::string& name);
   /// Returns once the keeper has closed the descriptor, or after a timeout.
   void close_descriptor(const std::string& name);
-  /// After a handover to a release that would not close them when it removes a port.
-  void close_local_descriptors() const;
   /// The keeper retains its copies of moved devices. It hands over the local devices of a process
   /// that has ended.
   NamedDescriptors fetch_descriptors() const;

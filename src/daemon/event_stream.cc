@@ -182,9 +182,7 @@ void EventStream::prepare_export(admin::FrozenState& state, DescriptorList& desc
 void EventStream::export_queues(admin::FrozenState& state, DescriptorList& descriptors) const {
   int index = 0;
   for (const Queue& queue : queues_) {
-    admin::EventQueue& exported = index < state.event_queues_size()
-                                      ? *state.mutable_event_queues(index)
-                                      : *state.add_event_queues();
+    admin::EventQueue& exported = *state.mutable_event_queues(index);
     if (queue.socket) {
       exported.set_socket_descriptor(descriptors.add_duplicate(queue.socket.get()));
     }

@@ -33,8 +33,6 @@ class EventStream {
 
   /// Before an exit: replaces the number in the file with the events themselves.
   void save_events();
-  /// After a handover to release 0.3.0, which would leave the file outdated.
-  void remove_event_file() { write_event_file(""); }
   /// After a start without a handover: queues the content of the file.
   void load_events();
 

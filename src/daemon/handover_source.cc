@@ -12,7 +12,6 @@
 
 #include "common/program.h"
 #include "common/unix_socket.h"
-#include "daemon/device_keeper.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
 #include "daemon/memory_file.h"
@@ -31,8 +30,6 @@ constexpr std::chrono::microseconds kAddressLoadTimeout = 10us;
 /// For a process that only waits for a CPU.
 constexpr std::chrono::milliseconds kMaxPrepareDuration = 60s;
 constexpr std::chrono::milliseconds kMaxFreezeTimeout = 1s;
-/// From each request to prepare. It outlasts the attempt, including its rounds of queue copies.
-constexpr std::chrono::milliseconds kAliasSuspensionDuration = 10s;
 /// From the claim, which is one notification before the commit.
 constexpr std::chrono::milliseconds kCommitTimeout = 500ms;
 /// A hung process would keep the lock and the tunnel ports from a restart after a crash.
@@ -127,6 +124,13 @@ void HandoverSource::on_prepare_timeout() {
 
 std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
     const admin::PrepareRequest& request) const {
+  // Release 0.4.0 introduced the first of these capabilities, and 0.3.0 the second.
+  if (!wire::has_capability(request.capabilities(), wire::Capability::kAliases)) {
+    return Refusal{fmt::format(
+        "release {} cannot take over from release {}; hand over to release 0.4.0 first",
+        wire::has_capability(request.capabilities(), wire::Capability::kRoutes) ? "0.3.0" : "0.2.0",
+        OVERLAY_VERSION)};
+  }
   if (is_active()) {
     return Refusal{"another handover is in progress", true};
   }
@@ -149,26 +153,10 @@ std::optional<HandoverSource::Refusal> HandoverSource::find_refusal(
   }
   if (const schema::Host* exempt = host_.state.get_tables().find_exempt_peer();
       exempt != nullptr &&
-      !(wire::has_format(wire::convert_formats(request.build_formats(), request.generation()),
-                         wire::kOldFormat) &&
-        wire::has_capability(request.capabilities(), wire::Capability::kExemptHosts))) {
+      !wire::has_format(wire::convert_formats(request.build_formats(), request.generation()),
+                        wire::kOldFormat)) {
     return Refusal{fmt::format("the new build cannot keep {} toward exempt host '{}'",
                                wire::kFormatInfo[wire::kOldFormat].title, exempt->name())};
-  }
-  const auto is_moving = [](const auto& entry) {
-    return entry.second.next_host_address() != 0 || entry.second.previous_host_address() != 0;
-  };
-  if (!wire::has_capability(request.capabilities(), wire::Capability::kRoutes) &&
-      std::ranges::any_of(host_.state.get_tables().get_vms(), is_moving)) {
-    return Refusal{"a VM of this host's networks is moving, and the new build cannot continue that",
-                   true};
-  }
-  if (!wire::has_capability(request.capabilities(), wire::Capability::kAliases) &&
-      std::ranges::count(host_.data_plane->collect_from_workers([](Worker& worker) {
-        return worker.get_engine().suspend_aliases(kAliasSuspensionDuration) ? 1 : 0;
-      }),
-                         0) != 0) {
-    return Refusal{"the new build lacks address aliases, which peers may still send", true};
   }
   const wire::FormatSet missing_formats =
       host_.data_plane->get_engine_report().open_formats &
@@ -232,12 +220,8 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   *preparation.mutable_assignment() = host_.state.get_assignment().value();
   *preparation.mutable_tables() = host_.state.get_tables().make_snapshot();
   attempt->prepare_timeout = get_prepare_timeout(preparation.tables(), request.worker_count());
-  // For an earlier release, the attempt must end within kAliasSuspensionDuration.
-  if (wire::has_capability(request.capabilities(), wire::Capability::kAliases)) {
-    attempt->extension_deadline = get_monotonic_time() + kMaxPrepareDuration;
-    attempt->serializes_saves = true;
-  }
-  attempt->accepts_state_files = request.accepts_state_files();
+  attempt->extension_deadline = get_monotonic_time() + kMaxPrepareDuration;
+  preparation.set_release(OVERLAY_VERSION);
   const std::vector<uint32_t>& dscp_values = config_.dscp_classes.get_values();
   preparation.mutable_dscp_classes()->Assign(dscp_values.begin(), dscp_values.end());
   preparation.set_lock_descriptor(descriptors.add_duplicate(host_.lock.get()));
@@ -331,8 +315,7 @@ void HandoverSource::on_save_delayed() {
 
 // A save that finished after the commit could replace a newer one that the new process confirmed.
 void HandoverSource::freeze_if_ready() {
-  if (is_active() && attempt_->freeze_timeout &&
-      (!host_.state.is_saving() || (is_save_delayed_ && attempt_->serializes_saves))) {
+  if (is_active() && attempt_->freeze_timeout && (!host_.state.is_saving() || is_save_delayed_)) {
     freeze();
   }
 }
@@ -350,14 +333,12 @@ void HandoverSource::freeze() {
     state.add_engine_states();
   }
   DescriptorList descriptors;
-  if (attempt_->accepts_state_files) {
-    try {
-      callbacks_.collect_notifications();
-      host_.events->prepare_export(state, descriptors);
-    } catch (const std::runtime_error& error) {
-      abort_attempt(error.what());
-      return;
-    }
+  try {
+    callbacks_.collect_notifications();
+    host_.events->prepare_export(state, descriptors);
+  } catch (const std::runtime_error& error) {
+    abort_attempt(error.what());
+    return;
   }
   std::optional<RealtimePriority> priority(attempt_->worker_threads);
   const protocol::Time freeze_time = get_monotonic_time();
@@ -396,7 +377,7 @@ void HandoverSource::export_engines(admin::FrozenState& state, DescriptorList& d
   std::vector<common::FileDescriptor> files(config_.uplink.worker_count);
   host_.data_plane->pause_forwarding([&](Worker& worker) {
     std::string engine_state = worker.get_engine().export_state();
-    if (attempt_->accepts_state_files && engine_state.size() > kMaxInlineStateSize) {
+    if (engine_state.size() > kMaxInlineStateSize) {
       files[worker.get_index()] = write_memory_file(engine_state);
     } else {
       state.set_engine_states(worker.get_index(), std::move(engine_state));
@@ -421,10 +402,6 @@ void HandoverSource::finish_committed_attempt() const {
     pollfd entry = {.fd = process.pidfd.get(), .events = POLLIN};
     ::poll(&entry, 1, kKillDelay.count());
     restart_after_failed_commit();
-  }
-  if (!attempt_->accepts_state_files) {
-    host_.events->remove_event_file();
-    DeviceKeeperClient(config_.runtime_directory).close_local_descriptors();
   }
   ::sd_notifyf(0, "MAINPID=%d", process.pid);
   spdlog::info("handed over to process {}", process.pid);

@@ -53,9 +53,6 @@ class HandoverSource {
     datapath::QueueCopier queue_copier;
     HeapReserve heap;
     NewProcess process;
-    bool accepts_state_files = false;
-    /// The new process saves only after this one's save has ended.
-    bool serializes_saves = false;
     std::chrono::milliseconds prepare_timeout{};
     /// Until then, `prepare_timeout` begins again if the new process is runnable.
     protocol::Time extension_deadline;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "daemon/exit_status.h"
@@ -28,7 +29,6 @@ constexpr std::chrono::milliseconds kResponseTimeout = 10s;
 constexpr std::chrono::milliseconds kFirstFreezeTimeout = 5ms;
 /// Queues can grow as fast as they are copied, until their flood is shed.
 constexpr std::chrono::milliseconds kQueueCopyTimeout = 1500ms;
-constexpr size_t kDefaultStateSize = size_t{128} << 10;
 
 class RetryableError : public std::runtime_error {
  public:
@@ -45,6 +45,20 @@ admin::Response call_old_process(AdminChannel& channel, const admin::Request& re
     throw std::runtime_error(response.error());
   }
   return response;
+}
+
+/// Throws unless the old process, which has not named its release, runs 0.4.0.
+void check_old_release(AdminChannel& channel) {
+  admin::Request request;
+  request.mutable_get_status();
+  const std::string release =
+      nlohmann::json::parse(channel.call_daemon(request, kResponseTimeout).status_json())
+          .at("version");
+  if (release == "0.2.0" || release == "0.3.0") {
+    throw std::runtime_error(fmt::format(
+        "the running process has release {}, which is no longer supported; upgrade through 0.4.0",
+        release));
+  }
 }
 
 template <typename Message>
@@ -202,8 +216,10 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   const admin::Response prepared = call_old_process(channel, request, descriptors);
   spdlog::info("handover: loading the tables and devices of the running process");
   const admin::Preparation& preparation = prepared.preparation();
-  const size_t state_size =
-      preparation.has_state_size() ? preparation.state_size() : kDefaultStateSize;
+  if (preparation.release().empty()) {
+    check_old_release(channel);
+  }
+  const size_t state_size = preparation.state_size();
   HandoverMemory memory(descriptors.take(preparation.memory_descriptor()).get(), state_size);
   HostResources host = import_preparation(dependencies, loop, preparation, descriptors);
 

@@ -92,7 +92,6 @@ void PortTable::remove_port(datapath::VmKey vm) {
   const Entry& entry = node.mapped();
   if (!entry.needs_reopen) {
     record_.erase_entry(make_port_worker_key(vm));
-    record_.erase_entry(make_port_worker_key(entry.vm.name()));
   }
   if (entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
     sockets_.remove_socket(vm);
@@ -115,8 +114,6 @@ void PortTable::update_entries(const TableSet& tables) {
   for (auto& [key, entry] : entries_) {
     const schema::Vm& vm = tables.get_vms().at({key.vni, key.mac});
     if (vm.name() != entry.vm.name()) {
-      // A port from an earlier release has its entry under the old name.
-      record_worker(entry);
       entry.vm.set_name(vm.name());
       if (vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
         socket_names[key] = vm.name();
@@ -215,16 +212,6 @@ void PortTable::import_port(const schema::Vm& vm, const TableSet& tables,
   const std::string network_name = get_network_name(tables, vm);
   if (vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
     sockets_.add_socket(key, {vm.name(), network_name});
-  }
-  // Release 0.2.0 left its devices without an identity.
-  try {
-    if (vm.port_type() == schema::PORT_TYPE_ADOPTED) {
-      bridge::resolve_relay_name(vm);
-    } else if (vm.port_type() == schema::PORT_TYPE_TAP) {
-      bridge::claim_tap_device(get_tap_owner(vm, network_name));
-    }
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("cannot mark the device of VM '{}': {}", vm.name(), error.what());
   }
   entries_[key] = {vm,
                    vm.port_type() == schema::PORT_TYPE_VHOST_USER

@@ -128,18 +128,6 @@ void TableBackup::update_backup(bool is_required) {
   }
 }
 
-void TableBackup::remove_table() {
-  std::vector<Message> commands;
-  for (const std::string& name : {table_name_, marker_name_}) {
-    // Adding a table first makes its deletion succeed if it is absent.
-    commands.push_back(make_table_command(NFT_MSG_NEWTABLE, 0, name));
-    commands.push_back(make_table_command(NFT_MSG_DELTABLE, 0, name));
-  }
-  check_netlink_result(run_transaction(tap::open_rule_socket().get(), commands),
-                       "delete the nftables table bridge " + table_name_);
-  commands_.clear();
-}
-
 void TableBackup::save_table(nl_sock* socket, uint32_t generation) {
   const auto dump_table = [&](int command, std::initializer_list<int> types) {
     return dump_objects(socket, make_table_command(command, NLM_F_DUMP, table_name_), table_name_,

@@ -20,9 +20,6 @@ class TableBackup {
   /// Saves the table, or restores it if a flush has deleted it. Discards the backup if
   /// `is_required` is false.
   void update_backup(bool is_required);
-  bool has_backup() const { return !commands_.empty(); }
-  /// Deletes the table, its marker and its backup.
-  void remove_table();
 
  private:
   void save_table(nl_sock* socket, uint32_t generation);

@@ -7,17 +7,18 @@ import struct
 import subprocess
 
 import pytest
+from daemon import admin_pb2
 from daemon_fleet import TIMEOUT, VNI, wait_until
 from tap_guest import FrameStream
 
-# The new process's system calls, as (name, occurrence). Two sendmsg calls are netlink requests.
+# The new process's system calls, as (name, occurrence).
 STEPS = {
     "prepare": ("recvmsg", 1),
     "load": ("recvmsg", 2),
-    "freeze": ("sendmsg", 4),
+    "freeze": ("sendmsg", 2),
     "commit": ("rt_sigpending", 2),
-    "ready": ("sendmsg", 5),
-    "complete": ("sendmsg", 6),
+    "ready": ("sendmsg", 3),
+    "complete": ("sendmsg", 4),
 }
 
 
@@ -104,6 +105,41 @@ def test_each_build_takes_over_only_where_the_stage_allows(fleet):
         first.hand_over("overlayd-geneve")
         inbound.wait_for_progress()
         first.hand_over("overlayd")
+
+
+@pytest.mark.parametrize("release, capabilities", [("0.2.0", 0), ("0.3.0", 0x317)])
+def test_handover_to_an_unsupported_release_is_refused_by_name(fleet, release, capabilities):
+    host = fleet.add_host()
+    host.start_daemon()
+    request = admin_pb2.Request(version=1, prepare={
+        "host_name": host.name, "address": host.address, "build_formats": 3, "worker_count": 1,
+        "capabilities": capabilities})
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
+        connection.connect(str(host.runtime_directory / "admin.sock"))
+        connection.send(b"\x02" + request.SerializeToString())
+        response = admin_pb2.Response.FromString(connection.recv(4096)[1:])
+    assert f"release {release} cannot" in response.error and "0.4.0" in response.error
+    assert not response.is_retryable
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_handover_from_an_unsupported_release_is_refused_by_name(fleet, release):
+    host = fleet.add_host()
+    host.runtime_directory.mkdir()
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
+        listener.bind(str(host.runtime_directory / "admin.sock"))
+        listener.listen()
+        listener.settimeout(TIMEOUT)
+        process = host.launch_process("--handover")
+        with listener.accept()[0] as connection:
+            while packet := connection.recv(4096):
+                response = (admin_pb2.Response(preparation={})
+                            if admin_pb2.Request.FromString(packet[1:]).HasField("prepare") else
+                            admin_pb2.Response(status_json=json.dumps({"version": release})))
+                connection.send(b"\x02" + response.SerializeToString())
+    assert process.wait_for_exit() == 4
+    assert f"release {release}, which is no longer supported" in process.read_log()
+    assert "upgrade through 0.4.0" in process.read_log()
 
 
 def test_new_process_that_dies_leaves_old_one_serving(fleet):
