@@ -8,7 +8,6 @@
 
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
-#include "protocol/alias_leases.h"
 #include "protocol/stage.h"
 
 namespace overlay::daemon {
@@ -43,7 +42,12 @@ common::FileDescriptor lock_runtime_directory(const std::filesystem::path& runti
 }
 
 protocol::Duration StartGate::compute_fence_delay() const {
-  return std::max(protocol::get_fence_expiry(record_) - get_monotonic_time(), protocol::Duration{});
+  const std::optional<std::string> value = record_.find_entry({protocol::RecordKind::kFencedUntil});
+  // With this suffix, release 0.4.0 has stored a time that is not that of a fence.
+  if (value && value->ends_with(" aliases")) {
+    return {};
+  }
+  return std::max(protocol::decode_time(value) - get_monotonic_time(), protocol::Duration{});
 }
 
 wire::FormatSet StartGate::get_leaving_formats(wire::FormatSet build_formats) const {

@@ -64,7 +64,6 @@ struct Context {
   /// Never yields the same time twice, so times also order events.
   void update_time() { now = std::max(clock.now(), now + protocol::Duration(1)); }
 
-  bool are_aliases_suspended() const { return now < aliases_suspended_until; }
   /// Linux drops numbered VXLAN packets, so a host whose kernel may receive them asks for none.
   wire::CapabilitySet get_sequence_capabilities() const {
     return wire::to_set(wire::Capability::kGeneveSequenceNumbers) |
@@ -93,9 +92,6 @@ struct Context {
   /// Every packet that arrived before this time has been processed. Fences expire by it and not by
   /// `now`, because a packet can wait in the uplink for any time. FencedFrames advances it.
   protocol::Time uplink_read_until = protocol::kDistantPast;
-  /// See Engine::suspend_aliases().
-  protocol::Time aliases_suspended_at = protocol::kDistantPast;
-  protocol::Time aliases_suspended_until = protocol::kDistantPast;
   protocol::HostRoundTrip round_trip;
   Counters counters = {};
   HoldPool hold_pool;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "protocol/legacy_witness.h"
 #include "wire/message_generation.h"
 
 namespace overlay::datapath {
@@ -21,8 +20,10 @@ constexpr uint64_t kOverloadFrameCount = 512;
 constexpr protocol::Duration kMaxAnsweredRequestLag = std::chrono::milliseconds(400);
 constexpr protocol::Duration kTakeOverCheckInterval = std::chrono::microseconds(200);
 
-bool is_answered_while_starting(const ControlMessage& request) {
-  return request.type == protocol::kWitnessRequest || protocol::is_legacy_witness_request(request);
+/// Release 0.4.0 repeats each witness request in this form, and would take the digest in a reply
+/// for a table revision.
+bool is_witness_marker(const ControlMessage& message) {
+  return message.type == MessageType::kMarker && message.is_granted;
 }
 
 /// For the frame that `error` quotes. Only an IP header shows the size of the whole frame.
@@ -79,17 +80,20 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
   }
   std::optional<ControlMessage> message =
       wire::decode_control_frame(frame, packet.source, config.address, config.control_keys);
-  if (!message) {
+  if (!message || !wire::is_supported_release(message->capabilities)) {
     ++context_.counters[kDropControlInvalid];
+    return;
+  }
+  if (is_witness_marker(*message)) {
     return;
   }
   if (peer == nullptr) {
     peer = &tables_.get_or_add_peer(packet.source);
   }
   wire::convert_format_sets(*message);
-  protocol::translate_legacy_witness_reply(*message);
   const MessageRole role = get_role(message->type);
-  if (config.is_starting && role != MessageRole::kReply && !is_answered_while_starting(*message) &&
+  if (config.is_starting && role != MessageRole::kReply &&
+      message->type != protocol::kWitnessRequest &&
       !lease_releases_.is_needed_for_leaving(*message)) {
     return;
   }
@@ -209,9 +213,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   if (context_.now >= context_.kernel_may_receive_at) {
     peer.get_inbound().invalidate_receipts(context_.now);
   }
-  if (protocol::is_legacy_witness_request(request)) {
-    witnesses_.answer_legacy_request(peer, request);
-  } else if (request.type == MessageType::kMarker) {
+  if (request.type == MessageType::kMarker) {
     fenced_frames_.on_marker(peer, request);
     transmitter_.add_reply(packet.source,
                            responder_.answer_marker(peer.get_inbound(), request, context_.now));

@@ -105,7 +105,7 @@ class ControlHandler {
   /// By message type.
   std::array<Registration, 256> registrations_;
   EchoHandler echo_handler_{context_, transmitter_, *this};
-  Witnesses witnesses_{context_, transmitter_, tables_, *this};
+  Witnesses witnesses_{context_, tables_, *this};
   LeaseReleases lease_releases_{context_, tables_, responder_, *this};
   SenderLimits sender_limits_{context_, transmitter_, uplink_, *this};
   FenceHandler fences_{context_,   transmitter_,   uplink_,         tables_,

@@ -4,7 +4,6 @@
 #include <sodium.h>
 
 #include "datapath/engine_implementation.h"
-#include "protocol/alias_leases.h"
 
 namespace overlay::datapath {
 namespace {
@@ -140,14 +139,6 @@ void Engine::apply_tables(const schema::TableUpdate& update) {
   Pipeline& pipeline = implementation_->begin_operation();
   pipeline.finish_broadcasts();
   pipeline.moves.apply_tables(update);
-  // The leases that this host has already granted also permit the aliases of new addresses.
-  if (const Context& context = pipeline.context;
-      !context.config.is_starting && !context.is_unmanaged && !context.are_aliases_suspended() &&
-      std::ranges::any_of(update.vms(), [](const schema::Vm& vm) {
-        return vm.is_gateway() || vm.extra_macs_size() != 0;
-      })) {
-    protocol::record_alias_lease(*context.config.runtime_record, context.now);
-  }
   pipeline.fenced_frames.follow_tables();
   pipeline.gateway_sources.follow_tables();
   implementation_->complete_operation();
@@ -222,15 +213,6 @@ bool Engine::advance_flush(Time time) {
   }
   implementation_->complete_operation();
   return is_flushed;
-}
-
-bool Engine::suspend_aliases(protocol::Duration duration) {
-  Context& context = implementation_->begin_operation().context;
-  if (!context.are_aliases_suspended()) {
-    context.aliases_suspended_at = context.now;
-  }
-  context.aliases_suspended_until = context.now + duration;
-  return context.now - context.aliases_suspended_at >= protocol::kFormatCloseDelay;
 }
 
 void Engine::set_control_keys(std::vector<ControlKey> keys) {

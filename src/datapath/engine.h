@@ -123,9 +123,6 @@ class Engine {
   /// True once the managed peers have acknowledged the recent frames that were sent up to `time`.
   /// Call repeatedly, with a time at which no frame was held.
   bool advance_flush(protocol::Time time);
-  /// Before a handover to a build without wire::Capability::kAliases: stops using and announcing
-  /// aliases for `duration`. Returns true once no frame with one can be in flight.
-  bool suspend_aliases(protocol::Duration duration);
   /// For the ports that this worker polls.
   std::vector<schema::MoveReport> get_move_reports() const;
   void set_control_keys(std::vector<ControlKey> keys);

@@ -65,7 +65,7 @@ std::string Engine::export_state() const {
   pipeline.gateway_sources.save(saved);
   pipeline.reorder_buffer.save(saved);
   context.fragments.save(saved, context.now);
-  HeldFrameCodec codec(saved, context.are_aliases_suspended() ? &pipeline.tables : nullptr);
+  HeldFrameCodec codec(saved);
   pipeline.moves.save(saved, codec);
   for (const auto& [address, peer] : pipeline.tables.get_peers()) {
     if (peer->needs_handover()) {

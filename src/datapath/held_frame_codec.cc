@@ -20,16 +20,7 @@ HeldFrameCodec::HeldFrameCodec(Context& context, const state::Engine& input) : c
 
 void HeldFrameCodec::save(const HoldQueue& queue, SavedFrames& saved) {
   for (const HeldFrame* frame = queue.front(); frame != nullptr; frame = frame->next) {
-    const ValidatedFrame held = ValidatedFrame::from_bytes(frame->get_bytes());
-    const std::optional<ValidatedFrame> output =
-        alias_tables_ != nullptr
-            ? remove_destination_alias(*alias_tables_, frame->encapsulation->source.vni, held)
-            : held;
-    if (output) {
-      state::HeldFrame& saved_frame = *saved.Add();
-      save_frame(output->bytes, *frame->encapsulation, frame->enqueued_at, saved_frame);
-      output->copy_addresses(reinterpret_cast<uint8_t*>(saved_frame.mutable_data()->data()));
-    }
+    save_frame(frame->get_bytes(), *frame->encapsulation, frame->enqueued_at, *saved.Add());
   }
 }
 

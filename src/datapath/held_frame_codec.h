@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "datapath/aliases.h"
 #include "datapath/context.h"
 
 namespace overlay::datapath {
@@ -12,10 +11,8 @@ class HeldFrameCodec {
  public:
   using SavedFrames = google::protobuf::RepeatedPtrField<state::HeldFrame>;
 
-  /// For saving: adds encapsulations to `output`. If `alias_tables` is not null, save() removes
-  /// the frames' aliases, for a build without them.
-  HeldFrameCodec(state::Engine& output, const Tables* alias_tables)
-      : output_(&output), alias_tables_(alias_tables) {}
+  /// For saving: adds encapsulations to `output`.
+  explicit HeldFrameCodec(state::Engine& output) : output_(&output) {}
   /// For restoring.
   HeldFrameCodec(Context& context, const state::Engine& input);
 
@@ -29,7 +26,6 @@ class HeldFrameCodec {
 
  private:
   state::Engine* output_ = nullptr;
-  const Tables* alias_tables_ = nullptr;
   absl::flat_hash_map<const Encapsulation*, uint32_t> source_indexes_;
   Context* context_ = nullptr;
   std::vector<std::shared_ptr<const Encapsulation>> sources_;

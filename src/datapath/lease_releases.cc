@@ -1,7 +1,6 @@
 #include "datapath/lease_releases.h"
 
 #include "datapath/engine_implementation.h"
-#include "protocol/alias_leases.h"
 
 namespace overlay::datapath {
 namespace {
@@ -11,13 +10,6 @@ using protocol::Safeguard;
 using protocol::Time;
 
 constexpr protocol::Duration kDrainCheckInterval = std::chrono::milliseconds(1);
-
-bool has_further_addresses(const Tables& tables) {
-  return std::ranges::any_of(tables.get_networks(), [](const auto& entry) {
-    const ExtraAddresses& addresses = entry.second->extra_addresses;
-    return addresses.has_listed_addresses() || addresses.get_gateway() != nullptr;
-  });
-}
 
 }  // namespace
 
@@ -47,20 +39,13 @@ void LeaseReleases::complete_lease_reply(wire::Ipv4Address requester,
     return;
   }
   update_closing_formats();
-  const bool can_release =
-      wire::has_capability(request.capabilities, wire::Capability::kLeaseRelease) &&
-      !holders_.is_closing(request.format);
+  const bool can_release = !holders_.is_closing(request.format);
   holders_.on_grant({request.format, requester, request.worker}, can_release, context_.now);
   if (request.format == wire::kOldFormat && !context_.is_unmanaged &&
       wire::has_format(context_.numbered_formats, request.format)) {
     protocol::extend_recorded_time(
         *context_.config.runtime_record, {protocol::RecordKind::kNumberedVxlanUntil},
         context_.now + protocol::kFormatCloseDelay, numbered_vxlan_until_);
-  }
-  if (wire::has_capability(request.capabilities, wire::Capability::kAliases) &&
-      !context_.is_unmanaged && !context_.are_aliases_suspended() &&
-      has_further_addresses(tables_)) {
-    protocol::record_alias_lease(*context_.config.runtime_record, context_.now);
   }
 }
 

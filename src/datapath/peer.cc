@@ -249,8 +249,7 @@ void Peer::send_request(const wire::ControlMessage& request) {
       message.cookie = notice_cookie_.value_or(message.cookie);
     }
     // Without a lease, the next frame follows a reply, which sets `accepts_aliases_`.
-    epoch.set_uses_aliases(!context_.are_aliases_suspended() && !is_unmanaged_ &&
-                           !session_.is_unleased() &&
+    epoch.set_uses_aliases(!is_unmanaged_ && !session_.is_unleased() &&
                            (accepts_aliases_ || !session_.has_any_lease(context_.now)));
     epoch.set_digest_seed(resend_log_.get_digest_seed());
     epoch.set_round_trip_ms(session_.get_round_trip().get_latest() / 1ms);
@@ -357,10 +356,7 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   notice_count_ = 0;
   session_.on_owner_report(reply.is_unmanaged);
   numbered_formats_ = is_unmanaged_ ? 0 : wire::get_numbered_formats(reply.capabilities);
-  accepts_aliases_ =
-      !reply.is_unmanaged && wire::has_capability(reply.capabilities, wire::Capability::kAliases) &&
-      // The peer requires aliases until it has a request from the suspension.
-      !(context_.are_aliases_suspended() && request_time > context_.aliases_suspended_at);
+  accepts_aliases_ = !reply.is_unmanaged;
   // The session takes this field as permission to send without a lease.
   reply.is_unmanaged = reply.is_unmanaged && unleased_gate_.proves_no_fence(status, request_time);
   if (!reply.is_unmanaged) {

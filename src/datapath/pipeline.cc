@@ -705,10 +705,9 @@ Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uin
   }
   Peer* peer = tables.find_peer(packet.source);
   // A kernel sends from other ports, and a host that waits for its take-over is sent no aliases.
-  const bool is_encoded =
-      peer != nullptr && peer->get_inbound_aliases().are_required(context.now) &&
-      wire::is_lane_port(packet.source_port) && !context.is_unmanaged &&
-      context.now >= context.aliases_suspended_until + protocol::kFormatCloseDelay;
+  const bool is_encoded = peer != nullptr &&
+                          peer->get_inbound_aliases().are_required(context.now) &&
+                          wire::is_lane_port(packet.source_port) && !context.is_unmanaged;
   const auto [source, decoded, receiver, needs_notice] =
       decode_sender(tables, vni, packet.source, frame, is_encoded);
   ResolvedFrame resolved = {.frame = frame,

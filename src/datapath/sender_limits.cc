@@ -68,11 +68,6 @@ SenderLimits::SenderLimits(Context& context, Transmitter& transmitter, Uplink& u
 }
 
 void SenderLimits::on_lease_request(wire::Ipv4Address host, const wire::ControlMessage& request) {
-  // The release that added aliases also added limits.
-  if (!wire::has_capability(request.capabilities, wire::Capability::kAliases)) {
-    replies_.erase({host, request.worker});
-    return;
-  }
   replies_[{host, request.worker}] = {.type = kSenderLimit,
                                       .reply_format = request.reply_format,
                                       .reply_lane = request.reply_lane,

@@ -20,9 +20,7 @@ void Transmitter::add_control_message(wire::Ipv4Address destination, uint8_t lan
   message.build_formats = context_.policy.build_formats;
   message.is_unmanaged = context_.is_unmanaged;
   message.capabilities = wire::kLocalCapabilities | wire::kGenerationBits;
-  if (context_.are_aliases_suspended()) {
-    message.capabilities &= ~wire::to_set(wire::Capability::kAliases);
-  } else if (!context_.is_unmanaged) {
+  if (!context_.is_unmanaged) {
     message.capabilities |= context_.get_sequence_capabilities();
   }
   const wire::MutableBytes buffer(&control_buffers_[batch_size_ * context_.get_link_mtu()],

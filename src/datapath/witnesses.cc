@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include "datapath/engine_implementation.h"
-#include "protocol/legacy_witness.h"
 
 namespace overlay::datapath {
 namespace {
@@ -58,20 +57,12 @@ bool has_conflict(const Tables& tables, const protocol::TableSummary::Vm& summar
          (vm != nullptr && summarize_vm(*vm).tags_hash != summary.tags_hash);
 }
 
-/// False for an unmanaged host or an earlier release, neither of which reads a TableSummary.
-bool can_judge_tables(const Peer& peer) {
-  return !peer.is_unmanaged() &&
-         wire::has_capability(peer.get_capabilities().value_or(wire::kLocalCapabilities),
-                              wire::Capability::kAliases);
-}
-
 }  // namespace
 
 Witnesses& Engine::get_witnesses() { return implementation_->pipeline.control.get_witnesses(); }
 
-Witnesses::Witnesses(Context& context, Transmitter& transmitter, Tables& tables,
-                     ControlHandler& control)
-    : context_(context), transmitter_(transmitter), tables_(tables) {
+Witnesses::Witnesses(Context& context, Tables& tables, ControlHandler& control)
+    : context_(context), tables_(tables) {
   control.register_handler(protocol::kWitnessRequest, MessageRole::kRequest, *this);
   control.register_handler(protocol::kWitnessReply, MessageRole::kReply, *this);
 }
@@ -83,24 +74,16 @@ void Witnesses::start_watch(const protocol::WitnessWatch& watch, ObjectionHandle
 
 bool Witnesses::admit_message(Peer& peer, const wire::ControlMessage& message) {
   if (!watch_ || message.type == protocol::kWitnessReply ||
-      message.type == protocol::kWitnessRequest || protocol::is_legacy_witness_request(message)) {
+      message.type == protocol::kWitnessRequest) {
     return true;
   }
   const wire::Ipv4Address address = peer.get_address();
   const bool is_blocked = watch_->is_blocked(address);
-  if (watch_->has_objection() &&
-      !wire::has_capability(message.capabilities, wire::Capability::kAliases)) {
-    return false;
-  }
   if (watch_->is_witness(address)) {
     if (is_blocked) {
       watch_->hasten_attempt(context_.now);
     }
     return !is_blocked;
-  }
-  // Release 0.2.0 would not answer.
-  if (!wire::has_capability(message.capabilities, wire::Capability::kPayloads)) {
-    return true;
   }
   if (const auto attempt = watch_->start_peer_attempt(address, context_.now)) {
     send_request(peer, *attempt);
@@ -129,7 +112,7 @@ void Witnesses::send_requests() {
                 revision_check_.advance_time(context_.now));
   if (const std::optional<unsigned> attempt = revision_check_.start_poll(context_.now)) {
     for (const wire::Ipv4Address address : revision_check_.get_witnesses()) {
-      if (Peer* peer = tables_.find_peer(address); peer != nullptr && can_judge_tables(*peer)) {
+      if (Peer* peer = tables_.find_peer(address); peer != nullptr && !peer->is_unmanaged()) {
         send_request(*peer, *attempt);
       }
     }
@@ -142,28 +125,10 @@ void Witnesses::ask_witnesses(const std::set<wire::Ipv4Address>& addresses,
     return;
   }
   for (const wire::Ipv4Address address : addresses) {
-    Peer* peer = tables_.find_peer(address);
-    if (peer == nullptr) {
-      continue;
-    }
-    send_request(*peer, *attempt);
-    // A silent witness may run release 0.2.0.
-    for (const wire::Format format : wire::kFormats) {
-      if (*attempt > 0 && wire::has_format(context_.policy.build_formats, format)) {
-        const uint8_t lane = *attempt % wire::kLaneCount;
-        transmitter_.add_control_message(
-            address, lane, format,
-            protocol::make_legacy_witness_request(format, lane, context_.config.incarnation));
-      }
+    if (Peer* peer = tables_.find_peer(address)) {
+      send_request(*peer, *attempt);
     }
   }
-}
-
-void Witnesses::answer_legacy_request(const Peer& peer, const wire::ControlMessage& request) {
-  const uint64_t revision =
-      protocol::find_required_revision(tables_.get_witness_list(), peer.get_address());
-  transmitter_.add_reply(peer.get_address(),
-                         protocol::make_legacy_witness_reply(request, revision));
 }
 
 std::vector<uint8_t> Witnesses::make_answer(wire::Ipv4Address requester,
@@ -199,18 +164,14 @@ void Witnesses::on_message(Peer& peer, const InboundPacket& /*packet*/,
   const uint64_t revision = protocol::decode_witness_reply(message.payload);
   revision_check_.on_answer(address, revision, context_.now);
   revision_check_.on_taken_addresses(address, protocol::decode_taken_addresses(message.payload));
-  // The reply in the format of release 0.2.0 lacks the flags of the one that it accompanies.
-  const bool is_redundant =
-      message.nonce == protocol::kLegacyWitnessNonce && can_judge_tables(peer);
   if (check_ != nullptr) {
     check_->on_answer(address, revision, context_.now);
-  } else if (watch_ && !is_redundant &&
-             watch_->on_answer(address, revision,
-                               protocol::decode_witness_flags(message.payload))) {
+  } else if (watch_ && watch_->on_answer(address, revision,
+                                         protocol::decode_witness_flags(message.payload))) {
     // A block stops no frame under a lease that was granted before.
     const bool is_urgent = watch_->is_blocked(address) ||
-                           !std::ranges::all_of(tables_.get_peers(), [](const auto& entry) {
-                             return can_judge_tables(*entry.second);
+                           std::ranges::any_of(tables_.get_peers(), [](const auto& entry) {
+                             return entry.second->is_unmanaged();
                            });
     on_objection_({address, revision, is_urgent});
   }

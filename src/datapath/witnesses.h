@@ -15,7 +15,7 @@ class Witnesses final : private MessageHandler {
  public:
   using ObjectionHandler = std::function<void(const protocol::WitnessCheck::Objection&)>;
 
-  Witnesses(Context& context, Transmitter& transmitter, Tables& tables, ControlHandler& control);
+  Witnesses(Context& context, Tables& tables, ControlHandler& control);
 
   /// `check` must outlive the engine's last call.
   void start_check(protocol::WitnessCheck& check) { check_ = &check; }
@@ -32,7 +32,6 @@ class Witnesses final : private MessageHandler {
   }
   protocol::RevisionCheck& get_revision_check() { return revision_check_; }
   void send_requests();
-  void answer_legacy_request(const Peer& peer, const wire::ControlMessage& request);
 
  private:
   void ask_witnesses(const std::set<wire::Ipv4Address>& addresses, std::optional<unsigned> attempt);
@@ -42,7 +41,6 @@ class Witnesses final : private MessageHandler {
                   const wire::ControlMessage& message) override;
 
   Context& context_;
-  Transmitter& transmitter_;
   Tables& tables_;
   protocol::WitnessCheck* check_ = nullptr;
   std::optional<protocol::WitnessWatch> watch_;

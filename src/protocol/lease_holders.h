@@ -36,8 +36,8 @@ class LeaseHolders {
   LeaseHolders(RuntimeRecord& record, uint32_t worker_index, uint32_t worker_count)
       : record_(record), worker_index_(worker_index), worker_count_(worker_count) {}
 
-  /// Call before a grant is sent. A holder of release 0.2.0 cannot release it, and neither can one
-  /// that is granted a format by exception while it closes.
+  /// Call before a grant is sent. A holder that is granted a format by exception while it
+  /// closes cannot release it.
   void on_grant(Holder holder, bool can_release, Time now);
 
   bool is_closing(wire::Format format) const { return closing_since_[format] != kNever; }

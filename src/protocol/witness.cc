@@ -193,7 +193,6 @@ bool WitnessWatch::on_answer(wire::Ipv4Address peer, uint64_t required_revision,
       pending_witnesses_.erase(peer);
     }
   }
-  has_objection_ |= is_objection;
   return is_objection;
 }
 

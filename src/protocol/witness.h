@@ -114,7 +114,6 @@ class WitnessWatch {
   std::optional<unsigned> advance_time(Time now);
   /// Returns true for an objection.
   bool on_answer(wire::Ipv4Address peer, uint64_t required_revision, uint8_t flags);
-  bool has_objection() const { return has_objection_; }
   bool is_witness(wire::Ipv4Address peer) const { return witnesses_.contains(peer); }
   /// Nothing else may be exchanged with such a peer, whose tables may give a VNI to another tenant.
   bool is_blocked(wire::Ipv4Address peer) const;
@@ -141,7 +140,6 @@ class WitnessWatch {
   std::set<wire::Ipv4Address> pending_witnesses_;
   std::set<wire::Ipv4Address> blocked_witnesses_;
   std::map<wire::Ipv4Address, PeerCheck> peer_checks_;
-  bool has_objection_ = false;
   unsigned attempt_count_ = 0;
   Time asked_at_ = kDistantPast;
   Time retry_at_ = kDistantPast;

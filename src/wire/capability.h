@@ -1,4 +1,4 @@
-// Protocols that a host announces in every control message. Release 0.2.0 announces none.
+// Protocols that a host announces in every control message.
 #pragma once
 
 #include <cstdint>
@@ -33,6 +33,11 @@ constexpr CapabilitySet to_set(Capability capability) {
 }
 constexpr bool has_capability(CapabilitySet capabilities, Capability capability) {
   return (capabilities & to_set(capability)) != 0;
+}
+
+/// False for releases 0.2.0 and 0.3.0. Every later one has all capabilities up to kAliases.
+constexpr bool is_supported_release(CapabilitySet capabilities) {
+  return has_capability(capabilities, Capability::kAliases);
 }
 
 /// What this release announces, apart from sequence numbers, which depend on the host.

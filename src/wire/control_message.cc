@@ -1,6 +1,5 @@
-// A frame is: fields, signature, extension, signature. The extension holds the capabilities and the
-// payload, and the last signature covers everything before it. Release 0.2.0 checks only the first
-// signature and takes the rest for padding, so the types that it does not know omit that one.
+// A frame is: fields, zeros, capabilities, payload, signature. The signature covers everything
+// before it. The types that have only a payload omit the zeros.
 #include "wire/control_message.h"
 
 #include <sodium.h>
@@ -20,11 +19,12 @@ constexpr MacAddress kHostMacPrefix = MacAddress{0x024F} << 32;
 constexpr size_t kVersionOffset = kEthernetHeaderSize;
 constexpr size_t kTypeOffset = kVersionOffset + 1;
 constexpr size_t kBuildFormatsOffset = kTypeOffset + 8;
-/// Set in the signed mask of build formats, so that a truncated extension is noticed.
+/// Always set in the mask of build formats. Release 0.4.0 requires it.
 constexpr uint8_t kHasExtensionFlag = 0x80;
 /// The capabilities and the payload's size.
 constexpr size_t kExtensionHeaderSize = sizeof(CapabilitySet) + sizeof(uint16_t);
 constexpr size_t kSignatureSize = 16;
+constexpr size_t kZeroCount = 16;
 
 using Signature = std::array<uint8_t, kSignatureSize>;
 
@@ -90,7 +90,7 @@ size_t append_signature(MutableBytes frame, size_t size, const ControlKey& key) 
 }
 
 size_t get_extension_offset(MessageType type, size_t fields_end) {
-  return fields_end + (is_payload_type(type) ? 0 : kSignatureSize);
+  return fields_end + (is_payload_type(type) ? 0 : kZeroCount);
 }
 
 }  // namespace
@@ -107,10 +107,6 @@ size_t encode_control_frame(const ControlMessage& message, Ipv4Address source,
     store_big_endian(&output[size], field);
     size += sizeof(field);
   });
-  if (message.capabilities == 0 && message.payload.empty() && !is_payload_type(message.type)) {
-    output[kBuildFormatsOffset] &= ~kHasExtensionFlag;
-    return append_signature(output, size, key);
-  }
   output[kBuildFormatsOffset] |= kHasExtensionFlag;
   if (message.payload.size() > kMaxPayloadSize || get_extension_offset(message.type, size) +
                                                           kExtensionHeaderSize +
@@ -119,7 +115,8 @@ size_t encode_control_frame(const ControlMessage& message, Ipv4Address source,
     throw std::length_error("a control message's payload does not fit its frame");
   }
   if (!is_payload_type(message.type)) {
-    size = append_signature(output, size, key);
+    std::fill_n(&output[size], kZeroCount, 0);
+    size += kZeroCount;
   }
   store_big_endian(&output[size], message.capabilities);
   store_big_endian<uint16_t>(&output[size + sizeof(CapabilitySet)], message.payload.size());
@@ -155,19 +152,12 @@ std::optional<ControlMessage> decode_control_frame(Bytes frame, Ipv4Address sour
     }
     message.receipts.resize(frame[count_offset]);
   }
-  size_t signed_size = get_fields_end(message);
-  const size_t extension_offset = get_extension_offset(*type, signed_size);
-  if (frame.size() < signed_size) {
+  const size_t extension_offset = get_extension_offset(*type, get_fields_end(message));
+  const size_t payload_offset = extension_offset + kExtensionHeaderSize;
+  if (frame.size() < payload_offset) {
     return std::nullopt;
   }
-  const bool has_extension = (frame[kBuildFormatsOffset] & kHasExtensionFlag) != 0;
-  const size_t payload_offset = extension_offset + kExtensionHeaderSize;
-  if (has_extension) {
-    if (frame.size() < payload_offset) {
-      return std::nullopt;
-    }
-    signed_size = payload_offset + load_big_endian<uint16_t>(&frame[payload_offset - 2]);
-  }
+  const size_t signed_size = payload_offset + load_big_endian<uint16_t>(&frame[payload_offset - 2]);
   if (frame.size() < signed_size + kSignatureSize ||
       load_mac(&frame[0]) != (kHostMacPrefix | destination) ||
       load_mac(&frame[6]) != (kHostMacPrefix | source)) {
@@ -190,11 +180,9 @@ std::optional<ControlMessage> decode_control_frame(Bytes frame, Ipv4Address sour
     }
     offset += sizeof(Field);
   });
-  if (has_extension) {
-    message.build_formats &= ~kHasExtensionFlag;
-    message.capabilities = load_big_endian<CapabilitySet>(&frame[extension_offset]);
-    message.payload.assign(&frame[payload_offset], &frame[signed_size]);
-  }
+  message.build_formats &= ~kHasExtensionFlag;
+  message.capabilities = load_big_endian<CapabilitySet>(&frame[extension_offset]);
+  message.payload.assign(&frame[payload_offset], &frame[signed_size]);
   if (message.payload.size() > kMaxPayloadSize || message.lane >= kLaneCount ||
       message.reply_lane >= kLaneCount || message.worker >= kMaxWorkerCount) {
     return std::nullopt;

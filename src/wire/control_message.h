@@ -38,9 +38,6 @@ struct Cookie {
   int64_t time_ns = 0;
 };
 
-/// Release 0.2.0 adds it to `max_tag_count`.
-inline constexpr uint8_t kRelayMarkFlag = 0x80;
-
 struct ControlMessage {
   MessageType type = MessageType::kLeaseRequest;
   /// The format and the lane that the request is about. Either format field can name a format of a
@@ -72,7 +69,7 @@ struct ControlMessage {
   uint64_t nonce = 0;
   /// A reply issues a cookie, and a request echoes one.
   Cookie cookie;
-  /// Release 0.2.0 sets it in the markers of its moves, and expects it back.
+  /// Only in markers and their replies.
   uint8_t unused_marker_byte = 0;
   /// Only in lease and marker replies: a digest of the large frames received from each source port.
   std::array<uint64_t, kLaneCount> lane_digests = {};

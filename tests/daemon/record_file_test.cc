@@ -15,7 +15,6 @@
 #include "daemon/record_entries.h"
 #include "daemon/start_gate.h"
 #include "daemon/state.pb.h"
-#include "protocol/alias_leases.h"
 #include "tests/common/temporary_directory.h"
 
 namespace overlay::daemon {
@@ -105,7 +104,8 @@ TEST_F(RecordFileTest, DamagedSizeCountsAsALostRecord) {
       damaged_log[offset] ^= 1 << bit;
       common::write_file_atomically(get_log_path(), damaged_log, 0600,
                                     common::Durability::kPageCache);
-      EXPECT_GT(protocol::get_fence_expiry(open_record()), get_monotonic_time())
+      EXPECT_GT(protocol::decode_time(open_record().find_entry({RecordKind::kFencedUntil})),
+                get_monotonic_time())
           << "offset " << offset << ", bit " << bit;
     }
   }
@@ -248,14 +248,13 @@ TEST_F(RecordFileTest, ChangeByRelease030DiscardsEarlierAliasEntries) {
   EXPECT_EQ(open_record().find_entry(kAliasKey), "2");
 }
 
-TEST_F(RecordFileTest, AliasLeaseDelaysOnlyTheStartOfRelease030) {
-  const protocol::Time now = get_monotonic_time();
-  protocol::record_alias_lease(record_, now);
-  RecordFile next = open_record();
-  // The start gate of release 0.3.0 reads the entry in this way.
-  EXPECT_GE(protocol::decode_time(next.find_entry(protocol::kFencedUntilKey)),
-            now + protocol::kFormatCloseDelay);
-  EXPECT_EQ(StartGate(next).compute_fence_delay(), protocol::Duration{});
+TEST_F(RecordFileTest, AliasLeaseOfThePreviousReleaseDelaysNoStart) {
+  const std::string expiry = protocol::encode_number(
+      (get_monotonic_time() + protocol::kFormatCloseDelay).time_since_epoch().count());
+  record_.put_entry({RecordKind::kFencedUntil}, expiry);
+  EXPECT_GT(StartGate(record_).compute_fence_delay(), protocol::Duration{});
+  record_.put_entry({RecordKind::kFencedUntil}, expiry + " aliases");
+  EXPECT_EQ(StartGate(record_).compute_fence_delay(), protocol::Duration{});
 }
 
 TEST_F(RecordFileTest, FilesOfThePreviousReleaseReplaceAnOlderRecord) {

@@ -665,50 +665,6 @@ TEST_P(Aliases, AnUndoneHandBackLosesNoFrameOfAGateway) {
   EXPECT_TRUE(client.received_frames == frames);
 }
 
-TEST_P(Aliases, ASuspensionEndsTheirUseInBothDirectionsAndLosesNoFrame) {
-  set_gateway(first);
-  apply_entry(make_entry(client, {kSharedMac}));
-  std::vector<Buffer> inbound_frames;
-  std::vector<Buffer> outbound_frames;
-  // Returns how many of the two frames were sent unchanged.
-  const auto exchange_frames = [&] {
-    fleet.sent_datagrams.clear();
-    fleet.send_frame(first, inbound_frames.emplace_back(make_frame(kUnlistedMac, client.mac)));
-    fleet.send_frame(client, outbound_frames.emplace_back(make_frame(kSharedMac, first.mac)));
-    fleet.advance(5ms);
-    return std::ranges::count_if(fleet.sent_datagrams, [&](const Datagram& datagram) {
-      const Buffer frame = to_buffer(datagram.decode_header().frame);
-      return frame == inbound_frames.back() || frame == outbound_frames.back();
-    });
-  };
-  EXPECT_EQ(exchange_frames(), 0);
-  while (!fleet.get_engine(kClientHost).suspend_aliases(1s)) {
-    exchange_frames();
-  }
-  EXPECT_EQ(exchange_frames(), 2);
-  for (const Time end = fleet.now() + 2s; fleet.now() < end;) {
-    exchange_frames();
-  }
-  EXPECT_EQ(exchange_frames(), 0);
-  EXPECT_TRUE(client.received_frames == inbound_frames);
-  EXPECT_TRUE(first.received_frames == outbound_frames);
-}
-
-TEST_P(Aliases, AHandoverInASuspensionExportsHeldFramesWithoutThem) {
-  share_address();
-  while (!fleet.get_engine(kClientHost).suspend_aliases(1s)) {
-    fleet.advance(500ms);
-  }
-  fleet.get_host(kRouterHost).is_paused = true;
-  const Buffer frame = make_frame(client.mac, kSharedMac);
-  fleet.send_frame(client, frame);
-  const std::string state = fleet.get_engine(kClientHost).export_state();
-  EXPECT_THAT(state, ::testing::HasSubstr(std::string(frame.begin(), frame.end())));
-  fleet.hand_over(kClientHost);
-  fleet.get_host(kRouterHost).is_paused = false;
-  EXPECT_THAT(collect_receivers(frame), ElementsAre(&first, &second));
-}
-
 TEST_P(Aliases, TheOwnerKeepsItsFramesWhenTheOtherVmMoves) {
   share_address();
   ASSERT_THAT(send_between(second, kSharedMac, client.mac), ElementsAre(&client));

@@ -1220,9 +1220,11 @@ TEST_F(MoveTest, ALocationThatTheTablesContradictIsIgnored) {
           .to_message(old_port.mac);
   const std::string payload = batch.SerializeAsString();
   Buffer frame(wire::kMaxControlFrameSize);
-  frame.resize(wire::encode_control_frame(
-      {.type = wire::kMoveBatch, .payload = {payload.begin(), payload.end()}},
-      get_address(kOtherHost), get_address(kPeerHost), kKey, frame));
+  frame.resize(wire::encode_control_frame({.type = wire::kMoveBatch,
+                                           .capabilities = wire::kLocalCapabilities,
+                                           .payload = {payload.begin(), payload.end()}},
+                                          get_address(kOtherHost), get_address(kPeerHost), kKey,
+                                          frame));
   const uint64_t received_count = fleet.get_counter(kPeerHost, datapath::kControlReceived);
   fleet.inject_datagram(
       encapsulate_frame(kOtherHost, kPeerHost, kGeneve, wire::kManagementVni, frame));

@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "protocol/legacy_witness.h"
-
 namespace overlay::protocol {
 namespace {
 
@@ -59,17 +57,6 @@ TEST(WitnessCheck, AHostThatIsNoWitnessConfirmsNothing) {
   check.on_answer(4, kRevision, kStart);
   check.advance_time(kStart + 1h);
   EXPECT_EQ(check.get_phase(), Phase::kAsking);
-}
-
-TEST(LegacyWitness, AReplyWithoutTheGrantedFlagCarriesNoRevision) {
-  for (const bool is_granted : {true, false}) {
-    wire::ControlMessage reply =
-        make_legacy_witness_reply(make_legacy_witness_request(wire::kOldFormat, 5, 1), kRevision);
-    reply.is_granted = is_granted;
-    translate_legacy_witness_reply(reply);
-    EXPECT_EQ(reply.type, kWitnessReply);
-    EXPECT_EQ(decode_witness_reply(reply.payload), is_granted ? kRevision : kUnknownRevision);
-  }
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "wire/control_message.h"
 
 #include <gtest/gtest.h>
-#include <sodium.h>
 
 #include "tests/wire/packet_builder.h"
 
@@ -82,15 +81,6 @@ TEST(ControlMessage, CapabilitiesAndTheLargestPayloadSurviveEncoding) {
   EXPECT_EQ(decoded.capabilities, message.capabilities);
   EXPECT_EQ(decoded.payload, message.payload);
   EXPECT_THROW(encode_message({.payload = Buffer(kMaxPayloadSize + 1)}), std::length_error);
-}
-
-TEST(ControlMessage, TheSignatureThatRelease020ChecksPrecedesTheExtension) {
-  const size_t signed_size = encode_message({}).size() - crypto_verify_16_BYTES;
-  const Buffer frame = encode_message({.capabilities = 1, .payload = {1}});
-  std::array<uint8_t, crypto_verify_16_BYTES> signature;
-  crypto_generichash(signature.data(), signature.size(), frame.data(), signed_size, kKeys[0].data(),
-                     kKeys[0].size());
-  EXPECT_EQ(crypto_verify_16(signature.data(), &frame[signed_size]), 0);
 }
 
 TEST(ControlMessage, AnUnknownFormatIsAccepted) {
