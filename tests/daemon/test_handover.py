@@ -11,14 +11,14 @@ from daemon import admin_pb2
 from daemon_fleet import TIMEOUT, VNI, wait_until
 from tap_guest import FrameStream
 
-# The new process's system calls, as (name, occurrence).
+# The new process's system calls, as (name, occurrence). One sendmsg call is a netlink request.
 STEPS = {
     "prepare": ("recvmsg", 1),
     "load": ("recvmsg", 2),
-    "freeze": ("sendmsg", 2),
+    "freeze": ("sendmsg", 3),
     "commit": ("rt_sigpending", 2),
-    "ready": ("sendmsg", 3),
-    "complete": ("sendmsg", 4),
+    "ready": ("sendmsg", 4),
+    "complete": ("sendmsg", 5),
 }
 
 
