@@ -97,8 +97,7 @@ class Adoption {
         bridge::save_adoption_record(state_directory, record);
       }
       if (steering.get_owner() == bridge::kOwnerKernel) {
-        check_problems(
-            list_delivery_problems(view_, netlink_, steering, daemon, options_.list_echo_hosts));
+        check_problems(list_delivery_problems(view_, daemon, options_.list_echo_hosts));
       }
       if (!is_adopted) {
         wait_for_ports(daemon);

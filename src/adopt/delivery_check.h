@@ -16,8 +16,7 @@ namespace overlay::adopt {
 using ListEchoHosts = std::function<std::set<uint32_t>()>;
 
 /// The classifier must be on the uplinks. Returns one sentence for each problem.
-std::vector<std::string> list_delivery_problems(const HostView& view, Netlink& netlink,
-                                                Steering& steering, LiveDaemon& daemon,
+std::vector<std::string> list_delivery_problems(const HostView& view, LiveDaemon& daemon,
                                                 const ListEchoHosts& list_echo_hosts);
 
 }  // namespace overlay::adopt

@@ -13,7 +13,7 @@ using common::check_descriptor;
 using common::check_system_call;
 
 common::FileDescriptor find_map(int program, std::string_view name) {
-  std::array<uint32_t, 16> map_ids{};
+  std::array<uint32_t, 64> map_ids{};
   bpf_prog_info program_info{};
   program_info.nr_map_ids = map_ids.size();
   program_info.map_ids = reinterpret_cast<uintptr_t>(map_ids.data());

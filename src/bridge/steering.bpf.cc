@@ -3,7 +3,7 @@
 // place of the tunnel behind each VXLAN device:
 //
 //   guest -> bridge -> VXLAN device, egress -> the guest's relay -> overlayd
-//   uplink (UDP port rewritten) -> overlayd -> relay -> VXLAN device, ingress -> bridge -> guest
+//   uplink -> socket lookup -> overlayd -> relay -> VXLAN device, ingress -> bridge -> guest
 //   guest -> bridge -> local guest, if the tag rules allow it
 //   guest -> bridge -> the port of a guest that moves, egress -> the sender's relay -> overlayd
 //
@@ -31,7 +31,7 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       return receive_from_relay(skb, *state, *device);
     case kRoleTunnel:
       save_tc_index(skb);
-      return kContinue;
+      return check_decapsulated_frame(skb, *state);
     case kRoleBridge:
       return state->owner == kOwnerKernel ? kContinue : kDrop;
     case kRoleHoldQueue:

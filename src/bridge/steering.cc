@@ -1,11 +1,9 @@
 #include "bridge/steering.h"
 
-#include <bpf/libbpf.h>
 #include <fmt/format.h>
 #include <linux/ethtool.h>
 #include <linux/sockios.h>
 #include <net/if.h>
-#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -13,17 +11,11 @@
 #include <atomic>
 #include <chrono>
 
+#include "bridge/bpf_object.h"
 #include "bridge/vxlan_network.h"
 #include "io/bridge_port_filter.h"
 
-asm(".pushsection .rodata\n"
-    ".balign 8\n"
-    "steering_object_begin:\n"
-    ".incbin \"" STEERING_OBJECT_PATH
-    "\"\n"
-    "steering_object_end:\n"
-    ".popsection");
-extern "C" const char steering_object_begin[], steering_object_end[];
+OVERLAY_EMBED_FILE(steering_object, BPF_OBJECT_PATH);
 
 namespace overlay::bridge {
 namespace {
@@ -32,14 +24,6 @@ namespace {
 /// there.
 constexpr const char* kSegmenterOutputName = "ovsegment1";
 constexpr uint32_t kSegmenterMtu = 65535;
-
-// libbpf also prints the expected failures, such as a query on a device without a filter.
-int log_libbpf_message(libbpf_print_level, const char* format, va_list arguments) {
-  std::array<char, 4096> text{};
-  vsnprintf(text.data(), text.size(), format, arguments);
-  spdlog::debug("{}", text.data());
-  return 0;
-}
 
 int get_ifindex(const char* name) { return static_cast<int>(if_nametoindex(name)); }
 
@@ -67,29 +51,10 @@ struct Programs {
 
 /// The new programs share the maps that `attached_programs` have.
 Programs load_programs(std::initializer_list<int> attached_programs) {
-  libbpf_set_print(log_libbpf_message);
-  const std::string operation = "load the classifier (needs CAP_SYS_ADMIN and Linux 5.14 or later)";
-  const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
-      bpf_object__open_mem(steering_object_begin, steering_object_end - steering_object_begin,
-                           nullptr),
-      bpf_object__close);
-  if (!object) {
-    common::throw_system_error(operation);
-  }
-  bpf_map* map = nullptr;
-  bpf_object__for_each_map(map, object.get()) {
-    for (const int program : attached_programs) {
-      if (const common::FileDescriptor present = find_map(program, bpf_map__name(map))) {
-        common::check_system_call(bpf_map__reuse_fd(map, present.get()), operation);
-      }
-    }
-  }
-  common::check_system_call(bpf_object__load(object.get()), operation);
-  const auto open_program = [&](const ProgramSite& site) {
-    return common::duplicate_descriptor(bpf_program__fd(
-        bpf_object__find_program_by_name(object.get(), std::string(site.program_name).c_str())));
-  };
-  return {open_program(kIngressSite), open_program(kEgressSite)};
+  const BpfObject object({steering_object_begin, steering_object_end}, attached_programs,
+                         "load the classifier (needs CAP_SYS_ADMIN and Linux 5.14 or later)");
+  return {object.open_program(std::string(kIngressSite.program_name)),
+          object.open_program(std::string(kEgressSite.program_name))};
 }
 
 }  // namespace
@@ -134,7 +99,7 @@ Steering Steering::install_classifier(Netlink& netlink, const Settings& settings
 }
 
 std::optional<Steering> Steering::find_classifier() {
-  libbpf_set_print(log_libbpf_message);
+  redirect_libbpf_log();
   const auto find_attached = [ifindex = get_ifindex(kSegmenterOutputName)](const auto& site) {
     common::FileDescriptor program = find_program(ifindex, site);
     return program ? std::move(program) : find_program_on_any_device(site);
@@ -273,6 +238,14 @@ int Steering::get_hold_device(HoldDeviceIndex index) const {
   return HashMap<HoldDeviceIndex, int>(egress_program_.get(), "hold_device_map")
       .find_entry(index)
       .value_or(0);
+}
+
+uint64_t Steering::get_kernel_frame_count() const {
+  return state_->program_checksum == get_program_checksum()
+             ? HashMap<int, uint64_t>(ingress_program_.get(), "kernel_drop_map")
+                   .find_entry(0)
+                   .value_or(0)
+             : 0;
 }
 
 int Steering::take_early_sender(uint32_t vni, uint64_t mac) {

@@ -76,6 +76,9 @@ class Steering {
   bool is_learned_on_tunnel(uint32_t vni, uint64_t mac) const {
     return learned_slots_ && learned_slots_->find_entry({mac, vni, 0}) == 0U;
   }
+  /// The frames that a VXLAN device has decapsulated in place of overlayd, and that were dropped.
+  uint64_t get_kernel_frame_count() const;
+  int get_ingress_program() const { return ingress_program_.get(); }
   SteeringOwner get_owner() const;
   void set_owner(SteeringOwner owner);
 

@@ -73,6 +73,29 @@ std::vector<int> select_uplinks(const bridge::AdoptionRecord& record,
   return ifindexes;
 }
 
+/// The packets that miss the classifier reach overlayd, but it cannot split those that GRO has
+/// merged.
+void attach_late_uplinks(bridge::Steering& steering, std::span<const bridge::Link> links,
+                         const bridge::SocketRedirect& redirect,
+                         std::vector<std::string>& problems) {
+  const std::map<int, bridge::SteeringDevice> devices = steering.list_devices();
+  for (const int ifindex : redirect.list_unclassified_devices()) {
+    const bridge::Link* link = find_link(links, ifindex);
+    if (link == nullptr || link->name == "lo" || devices.contains(ifindex)) {
+      continue;
+    }
+    if (link->mac == 0) {
+      problems.push_back(fmt::format(
+          "VXLAN arrives on {}, which is not an Ethernet device, so the packets that GRO merges "
+          "there are lost; route it through an Ethernet device",
+          link->name));
+      continue;
+    }
+    spdlog::info("VXLAN arrives on {}, which is now an uplink", link->name);
+    steering.attach_uplink(ifindex);
+  }
+}
+
 void attach_shapers(bridge::Steering& steering, std::span<const bridge::Link> links) {
   for (const auto& [ifindex, device] : steering.list_devices()) {
     if (device.role == bridge::kRoleShaper && find_link(links, ifindex) == nullptr) {
@@ -112,6 +135,34 @@ AdoptedPorts::AdoptedPorts(const Config& config, EventLoop& loop, HostResources&
   verification_timer_.start(kVerificationInterval);
 }
 
+void AdoptedPorts::set_uplink(const io::Uplink& uplink) {
+  vxlan_socket_ = uplink.get_vxlan_socket();
+  try {
+    if (needs_classifier_) {
+      open_classifier();
+    }
+    update_redirect();
+  } catch (const std::runtime_error&) {
+    // The pending or periodic update_ports() fails in the same way, and reports it.
+    needs_links_ = true;
+  }
+}
+
+void AdoptedPorts::update_redirect() {
+  if (!classifier_ || vxlan_socket_ < 0) {
+    redirect_.reset();
+  } else if (!redirect_ ||
+             !redirect_->sockets.has_arguments(classifier_->steering, vxlan_socket_)) {
+    bridge::SocketRedirect sockets(classifier_->steering, vxlan_socket_);
+    io::Poller::Watch watch = loop_.watch_descriptor(sockets.get_descriptor(), [this] {
+      redirect_->sockets.discard_notifications();
+      needs_links_ = needs_update_ = true;
+      timer_.start({});
+    });
+    redirect_ = std::make_unique<Redirect>(Redirect{std::move(sockets), std::move(watch)});
+  }
+}
+
 void AdoptedPorts::open_classifier() {
   load_record();
   const auto* uplink = std::get_if<io::UdpUplinkConfig>(&config_.uplink.device);
@@ -146,6 +197,9 @@ void AdoptedPorts::open_classifier() {
       classifier_->binder.set_foreign_bridge_names(record_->foreign_bridge_names);
     }
   }
+  if (!classifier_) {
+    redirect_.reset();
+  }
   needs_classifier_ = false;
   needs_links_ = true;
 }
@@ -169,7 +223,7 @@ bool AdoptedPorts::is_managed() const {
   return host_.data_plane && !host_.state.get_tables().is_unmanaged(config_.uplink.address);
 }
 
-bool AdoptedPorts::needs_port_rewrite() const {
+bool AdoptedPorts::needs_redirect() const {
   const auto* uplink = std::get_if<io::UdpUplinkConfig>(&config_.uplink.device);
   const std::optional<schema::Assignment>& assignment = host_.state.get_assignment();
   return uplink != nullptr && uplink->vxlan_receive_port != bridge::kVxlanUdpPort && assignment &&
@@ -284,7 +338,11 @@ void AdoptedPorts::refresh_links(Classifier& classifier) {
     }
   };
   bridge::Steering& steering = classifier.steering;
-  record_failure("update the classifier", [&] { steering.update_programs(classifier.netlink); });
+  record_failure("update the classifier", [&] {
+    // First, because the programs of release 0.4.0 need no redirect.
+    update_redirect();
+    steering.update_programs(classifier.netlink);
+  });
   record_failure("restore the segmenter",
                  [&] { steering.restore_segmenter(classifier.netlink, classifier.links); });
   record_failure("attach the uplinks", [&] { attach_uplinks(classifier); });
@@ -319,6 +377,9 @@ void AdoptedPorts::attach_uplinks(Classifier& classifier) {
   }
   for (const int ifindex : ifindexes) {
     steering.attach_uplink(ifindex);
+  }
+  if (redirect_) {
+    attach_late_uplinks(steering, classifier.links, redirect_->sockets, classifier.host_problems);
   }
 }
 
@@ -436,6 +497,7 @@ void AdoptedPorts::update_ports() {
     if (classifier_ && std::atomic_ref(classifier_->steering.get_state().is_being_removed).load()) {
       has_seen_hand_back_ = !host_.state.get_tables().is_unmanaged(config_.uplink.address);
       classifier_.reset();
+      redirect_.reset();
       publish_slots();
     }
     if (classifier_) {
@@ -481,7 +543,7 @@ void AdoptedPorts::check_tunnel_hooks(Classifier& classifier) {
 
 void AdoptedPorts::verify_kernel_state() {
   const std::chrono::nanoseconds start_time = get_thread_cpu_time();
-  if (classifier_ || !failed_vms_.empty() || needs_port_rewrite()) {
+  if (classifier_ || !failed_vms_.empty() || needs_redirect()) {
     needs_links_ = true;
     update_ports();
   }
@@ -524,7 +586,7 @@ void AdoptedPorts::set_problems(std::vector<std::string> problems) {
         "the host is managed, but no classifier gives overlayd the frames of its {} adopted VMs, "
         "such as '{}'; run `overlay-adopt take-over`",
         failed_vms_.size(), failed_vms_.front()));
-  } else if (!is_served && !classifier_ && needs_port_rewrite()) {
+  } else if (!is_served && !classifier_ && needs_redirect()) {
     problems.push_back(fmt::format(
         "the host is managed, but no classifier redirects UDP port {} to its vxlan_receive_port; "
         "run `overlay-adopt take-over`",
@@ -566,6 +628,7 @@ void AdoptedPorts::add_counters(CounterMap& counters) const {
     counters[name] +=
         std::atomic_ref(classifier_->steering.get_state().drop_counts[counter]).load();
   }
+  counters["drop_kernel_decapsulated"] += classifier_->steering.get_kernel_frame_count();
 }
 
 }  // namespace overlay::daemon

@@ -8,6 +8,7 @@
 #include "bridge/adoption_record.h"
 #include "bridge/new_port_hold.h"
 #include "bridge/port_binder.h"
+#include "bridge/socket_redirect.h"
 #include "daemon/config.h"
 #include "daemon/event_loop.h"
 #include "daemon/host_resources.h"
@@ -22,6 +23,9 @@ class AdoptedPorts {
   AdoptedPorts(const Config& config, EventLoop& loop, HostResources& host,
                std::function<bool()> is_paused);
 
+  /// Makes `uplink` the receiver of the VXLAN packets for overlayd. Call it for each new first
+  /// uplink.
+  void set_uplink(const io::Uplink& uplink);
   /// Call after the tables or the ports have changed.
   void update_ports();
   /// For overlay-adopt, which has installed the classifier or changed its owner. Returns the
@@ -62,12 +66,18 @@ class AdoptedPorts {
     bool is_new = false;
   };
 
+  struct Redirect {
+    bridge::SocketRedirect sockets;
+    io::Poller::Watch watch;
+  };
+
   void open_classifier();
+  void update_redirect();
   void load_record();
   /// False also until the data plane exists.
   bool is_managed() const;
   /// True if the host's VMs, of any port type, receive VXLAN only through a classifier.
-  bool needs_port_rewrite() const;
+  bool needs_redirect() const;
   /// Empty unless the host is managed.
   std::vector<std::string> list_adopted_vms() const;
   /// True if only a new classifier can serve the adopted VMs.
@@ -93,6 +103,10 @@ class AdoptedPorts {
   std::function<bool()> is_paused_;
   std::optional<bridge::AdoptionRecord> record_;
   std::unique_ptr<Classifier> classifier_;
+  /// The uplink owns it. -1 before the uplink is open, and in a build without VXLAN.
+  int vxlan_socket_ = -1;
+  /// It outlives a reload of `classifier_`.
+  std::unique_ptr<Redirect> redirect_;
   bool needs_classifier_ = true;
   bool needs_links_ = true;
   bool needs_update_ = false;

@@ -114,6 +114,8 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
     host_.events->write_queues();
     host_.data_plane->run_on_workers([this](Worker& worker) { start_witness_watch(worker); });
     on_live();
+    // The old process's redirect ends with that process.
+    adopted_ports_.set_uplink(host_.data_plane->get_workers().front()->get_uplink());
     complete_handover(host_);
     trim_timer_.start(kTrimDelay);
     return;
@@ -320,6 +322,7 @@ void Daemon::begin_start_check() {
         config_.uplink, DataPlane::make_engine_config(get_dependencies(), host_.record),
         tables.make_snapshot(), datapath::StartCheck::Options{table_source_, formats}, loop_,
         [this] { on_start_check_polled(); });
+    adopted_ports_.set_uplink(start_check_->get_first_uplink());
   };
   try {
     start_runner(leaving_formats);
@@ -370,6 +373,7 @@ void Daemon::become_live_if_allowed() {
       get_dependencies(), host_.record,
       start_check_ ? start_check_->release_uplinks() : io::create_uplinks(config_.uplink));
   start_check_.reset();
+  adopted_ports_.set_uplink(host_.data_plane->get_workers().front()->get_uplink());
   const schema::TableUpdate snapshot = state.get_tables().make_snapshot();
   if (table_source_ == TableSource::kController) {
     host_.data_plane->get_ports().remove_abandoned_devices(state.get_tables());

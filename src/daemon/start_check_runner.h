@@ -17,6 +17,7 @@ class StartCheckRunner final : private datapath::Clock {
   ~StartCheckRunner() override;
 
   const datapath::StartCheck& get_check() const { return check_.value(); }
+  const io::Uplink& get_first_uplink() const { return *uplinks_.front(); }
   /// False also if the check asks no lease holders.
   bool has_passed_gate() const { return leaving_formats_ != 0 && get_check().has_left_formats(); }
   void set_control_keys(const std::vector<wire::ControlKey>& keys) {

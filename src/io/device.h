@@ -118,6 +118,8 @@ class Uplink : public Device, public datapath::Uplink {
  public:
   /// See DeviceHealth::needs_reopen.
   virtual void reopen_device() {}
+  /// The socket that receives the kernel's tunnel format, or -1. Any thread may call it.
+  virtual int get_vxlan_socket() const { return -1; }
 };
 
 }  // namespace overlay::io

@@ -20,6 +20,7 @@
 #include "bridge/device_identity.h"
 #include "bridge/hold_device.h"
 #include "bridge/port_binder.h"
+#include "bridge/socket_redirect.h"
 #include "io/factory.h"
 #include "tests/adopt/private_network.h"
 #include "tests/wire/packet_builder.h"
@@ -121,6 +122,7 @@ class OwnerChangeTest : public PrivateNetworkTest, public ::testing::WithParamIn
     setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, &buffer_size, sizeof buffer_size);
     const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(kReceivePort)};
     ASSERT_EQ(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    redirect_.emplace(steering_, socket_.get());
     attach_devices();
   }
 
@@ -193,6 +195,7 @@ class OwnerChangeTest : public PrivateNetworkTest, public ::testing::WithParamIn
   FileDescriptor socket_{socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
   Steering steering_ = Steering::install_classifier(
       netlink_, {GetParam(), kHostAddress, kReceivePort, kOwnerKernel});
+  std::optional<SocketRedirect> redirect_;
 };
 
 TEST_P(OwnerChangeTest, TakeOverSplitsEachDirectionAtOnePacket) {
@@ -209,6 +212,7 @@ TEST_P(OwnerChangeTest, WorkersKeepTheOrderOfAPeerThatChangesItsOwnerWhileTheyAr
       io::create_uplinks({.address = kHostAddress,
                           .worker_count = 2,
                           .device = io::UdpUplinkConfig{.vxlan_receive_port = kReceivePort}});
+  redirect_.emplace(steering_, uplinks.front()->get_vxlan_socket());
   steering_.set_owner(kOwnerDaemon);
   constexpr uint32_t kPacketsPerOwner = 100;
   Sequences sent(5 * size_t{kPacketsPerOwner});

@@ -125,12 +125,11 @@ def test_take_over_refuses_an_uplink_on_which_no_peer_arrives(lab):
     lab.stop()
 
 
-def test_take_over_refuses_a_firewall_that_drops_the_receive_port(lab):
+def test_take_over_needs_no_firewall_rule_for_the_receive_port(lab):
     lab.run_shell("h0", """nft 'table ip host { chain input { type filter hook input priority 0;
                            iifname eth0 udp dport != 4789 drop; }; }'""")
-    refusal = lab.run_command("h0", *build_command(lab, "take-over"), check=False)
-    assert refusal.returncode == 3 and "firewall drops" in refusal.stderr
-    assert read_host_state(lab) == STATE_AFTER["hand-back"]
+    for command in STATE_AFTER:
+        change_owner(lab, command)
     lab.stop()
 
 

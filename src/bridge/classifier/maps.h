@@ -33,8 +33,11 @@ extern "C" {
 [[gnu::section(
     ".maps")]] Map<BPF_MAP_TYPE_HASH, AddressKey, uint32_t, 64 * kSlotCount, BPF_F_NO_PREALLOC>
     address_map;
-/// The forwarder that has sent each peer's latest tenant packet.
+/// The forwarder that has sent each peer's latest tenant packet. socket_redirect.bpf.cc adds the
+/// entries.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, Ipv4Address, SteeringOwner, 32768, 0> peer_map;
+/// See Steering::get_kernel_frame_count().
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint64_t, 1, 0> kernel_drop_map;
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, ReceiverSets, 1, BPF_F_MMAPABLE>
     receiver_map;
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, PortHold, 1, BPF_F_MMAPABLE>

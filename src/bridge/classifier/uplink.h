@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bridge/classifier/holds.h"
+#include "bridge/uplink_verdict.h"
 #include "wire/arrival_epoch.h"
 
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
@@ -55,35 +56,22 @@ inline uint32_t select_segmenter_mark(const __sk_buff* skb, State& state, uint16
   return mark | kCountedFlag;
 }
 
-/// `tunnel` is a packet's UDP and VXLAN headers.
-inline bool is_control_message(const uint8_t* tunnel) {
-  return load_big_endian<uint32_t>(tunnel + 12) >> 8 == kManagementVni;
-}
-
-/// `ip` is the outer IPv4 header, and `tunnel` the UDP and VXLAN headers of a tenant packet.
-inline void track_peer_owner(State& state, const uint8_t* ip, const uint8_t* tunnel) {
-  // A kernel with a wide ip_local_port_range uses the lanes' ports too, but by default without DF.
-  const bool is_from_daemon = is_lane_port(load_big_endian<uint16_t>(tunnel)) &&
-                              (load_big_endian<uint16_t>(ip + 6) & kDontFragment) != 0;
-  const SteeringOwner owner = is_from_daemon ? kOwnerDaemon : kOwnerKernel;
-  const auto peer = load_big_endian<Ipv4Address>(ip + 12);
-  const SteeringOwner* previous = find_value(peer_map, peer);
-  if (previous != nullptr && *previous == owner) {
-    return;
-  }
-  // A peer's first packet follows none, so it need not make the workers wait. The count is first,
-  // so that a CPU that sees the new owner also sees the new epoch.
-  if (previous != nullptr) {
-    __sync_fetch_and_add(&state.peer_change_count, 1);
-  }
-  set_value(peer_map, peer, owner);
-}
-
-/// Writes the arrival epoch and overlayd's UDP port.
+/// `ip` is the outer IPv4 header, and `tunnel` the UDP and VXLAN headers. Only a packet whose
+/// source has reached overlayd before gets an arrival epoch, because NAT may give another to a
+/// different receiver. A peer's first packet follows none, so it needs no epoch.
 inline int send_to_daemon(__sk_buff* skb, State& state, uint32_t udp_offset, const uint8_t* ip,
                           const uint8_t* tunnel) {
-  if (!is_control_message(tunnel)) {
-    track_peer_owner(state, ip, tunnel);
+  skb->tc_index = kVerdictDaemon;
+  const auto peer = load_big_endian<Ipv4Address>(ip + 12);
+  const SteeringOwner* previous = find_value(peer_map, peer);
+  if (previous == nullptr) {
+    return kContinue;
+  }
+  if (const SteeringOwner owner = get_sending_owner(ip, tunnel);
+      owner != *previous && !is_control_message(tunnel)) {
+    // The count is first, so that a CPU that sees the new owner also sees the new epoch.
+    __sync_fetch_and_add(&state.peer_change_count, 1);
+    set_value(peer_map, peer, owner);
   }
   const auto old_word = load_big_endian<uint32_t>(tunnel + kUdpHeaderSize);
   const auto word = swap_big_endian<uint32_t>((old_word & ~kArrivalEpochMask) |
@@ -91,25 +79,44 @@ inline int send_to_daemon(__sk_buff* skb, State& state, uint32_t udp_offset, con
   replace_l4_checksum(skb, udp_offset + 6, swap_big_endian(old_word), word,
                       BPF_F_MARK_MANGLED_0 | sizeof word);
   store_bytes(skb, udp_offset + kUdpHeaderSize, &word, sizeof word, 0);
-  const auto port = swap_big_endian<uint16_t>(state.receive_port);
-  replace_l4_checksum(skb, udp_offset + 6, swap_big_endian(kVxlanUdpPort), port,
-                      BPF_F_MARK_MANGLED_0 | sizeof port);
-  store_bytes(skb, udp_offset + 2, &port, sizeof port, 0);
   return kContinue;
+}
+
+inline int send_to_kernel(__sk_buff* skb) {
+  skb->tc_index = kVerdictKernel;
+  return kContinue;
+}
+
+/// For the ingress of a VXLAN device. While overlayd is the owner, the device still gets the
+/// packets for a multicast group or for another address of the host, and all while overlayd is
+/// down. No rule has been applied to those.
+inline int check_decapsulated_frame(__sk_buff* skb, State& state) {
+  if (skb->tc_index == kVerdictKernel) {
+    skb->tc_index = 0;
+    return kContinue;
+  }
+  if ((skb->tc_index & kDeliveryFlag) != 0 || state.owner != kOwnerDaemon) {
+    return kContinue;
+  }
+  if (uint64_t* count = find_value(kernel_drop_map, 0)) {
+    __sync_fetch_and_add(count, 1);
+  }
+  return kDrop;
 }
 
 inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& device) {
   alignas(8) uint8_t ip[kIpv4HeaderSize];
-  if (skb->protocol != swap_big_endian(kEtherTypeIpv4) ||
+  // A packet has a verdict if another uplink lies below this one.
+  if (skb->tc_index == kVerdictDaemon || skb->tc_index == kVerdictKernel ||
+      skb->protocol != swap_big_endian(kEtherTypeIpv4) ||
       load_bytes(skb, kEthernetHeaderSize, ip, sizeof ip) != 0 || ip[9] != kProtocolUdp ||
       load_big_endian<uint32_t>(ip + 16) != state.host_address ||
       (load_big_endian<uint16_t>(ip + 6) & kFragmentOffsetMask) != 0) {
     return kContinue;
   }
   const uint32_t udp_offset = kEthernetHeaderSize + (ip[0] & 0x0f) * 4;
-  alignas(8) uint8_t tunnel[kUdpHeaderSize + 8];
-  if (load_bytes(skb, udp_offset, tunnel, sizeof tunnel) != 0 ||
-      load_big_endian<uint16_t>(tunnel + 2) != kVxlanUdpPort) {
+  alignas(8) uint8_t tunnel[kTunnelHeaderSize];
+  if (load_bytes(skb, udp_offset, tunnel, sizeof tunnel) != 0 || !is_vxlan_packet(tunnel)) {
     return kContinue;
   }
   if (has_segmenter_mark(skb)) {
@@ -132,7 +139,7 @@ inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevic
     return hold_packet(skb, state, device.slot);
   }
   if (!is_control && state.owner == kOwnerKernel) {
-    return kContinue;
+    return send_to_kernel(skb);
   }
   if (const uint32_t mark = select_segmenter_mark(skb, state, load_big_endian<uint16_t>(tunnel),
                                                   udp_offset + sizeof tunnel, packet_count)) {

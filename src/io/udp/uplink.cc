@@ -47,6 +47,7 @@ class UdpUplink final : public Uplink {
   void import_position(const std::string& position) override;
   std::vector<DeviceCounter> get_counters() const override;
   DeviceHealth check_health() override { return {settings_ ? settings_->refresh_settings() : ""}; }
+  int get_vxlan_socket() const override;
 
   size_t receive(std::span<datapath::InboundPacket> packets) override;
   void release() override;
@@ -131,6 +132,11 @@ void UdpUplink::join_arrival_order(const UplinkConfig& config,
       receiver->join_arrival_order(order, worker_index);
     }
   }
+}
+
+int UdpUplink::get_vxlan_socket() const {
+  const std::optional<wire::Format> format = find_format(wire::kKernelFormatInfo.udp_port);
+  return format && receivers_[*format] ? receivers_[*format]->get_socket().get() : -1;
 }
 
 void UdpUplink::open_lanes(wire::Ipv4Address address, uint32_t worker_index, ExportReader* reader) {
