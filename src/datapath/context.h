@@ -92,6 +92,8 @@ struct Context {
   /// Every packet that arrived before this time has been processed. Fences expire by it and not by
   /// `now`, because a packet can wait in the uplink for any time. FencedFrames advances it.
   protocol::Time uplink_read_until = protocol::kDistantPast;
+  /// Null except during a take-over.
+  std::shared_ptr<const ReleaseSchedule> release_schedule;
   protocol::HostRoundTrip round_trip;
   Counters counters = {};
   HoldPool hold_pool;

@@ -197,6 +197,15 @@ std::vector<schema::MoveReport> Engine::get_move_reports() const {
   return implementation_->pipeline.moves.get_reports();
 }
 
+void Engine::set_release_schedule(std::shared_ptr<const ReleaseSchedule> schedule) {
+  Pipeline& pipeline = implementation_->begin_operation();
+  pipeline.context.release_schedule = std::move(schedule);
+  for (const auto& [address, peer] : pipeline.tables.get_peers()) {
+    peer->apply_policy();
+  }
+  implementation_->complete_operation();
+}
+
 bool Engine::advance_flush(Time time) {
   Pipeline& pipeline = implementation_->begin_operation();
   if (Context& context = pipeline.context; context.is_unmanaged) {

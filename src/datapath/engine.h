@@ -15,6 +15,7 @@
 #include "datapath/counters.h"
 #include "datapath/frame_observer.h"
 #include "datapath/port.h"
+#include "datapath/release_schedule.h"
 #include "datapath/shared_state.h"
 #include "datapath/uplink.h"
 #include "datapath/vm_counters.h"
@@ -123,6 +124,8 @@ class Engine {
   /// True once the managed peers have acknowledged the recent frames that were sent up to `time`.
   /// Call repeatedly, with a time at which no frame was held.
   bool advance_flush(protocol::Time time);
+  /// Delays the frames for other hosts. A null `schedule` ends that.
+  void set_release_schedule(std::shared_ptr<const ReleaseSchedule> schedule);
   /// For the ports that this worker polls.
   std::vector<schema::MoveReport> get_move_reports() const;
   void set_control_keys(std::vector<ControlKey> keys);

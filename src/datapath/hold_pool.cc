@@ -13,7 +13,6 @@ constexpr size_t kEvictionBytes = size_t{32} << 10;
 /// A restarted host receives what all its peers held for it at once, before its guests have
 /// reconnected, and its own lease replies queue behind that.
 constexpr protocol::Duration kStartDuration = std::chrono::seconds(2);
-constexpr size_t kExtensionFactor = 16;
 constexpr size_t kRetainedBytes = size_t{256} << 10;
 /// For each VM, while the pool has less than kLinkAllowanceBytes.
 constexpr size_t kLinkAllowanceFrameCount = 256;
@@ -84,6 +83,11 @@ void HoldPool::append_frames(HoldQueue& queue, HoldQueue& source) {
   while (!source.empty()) {
     push(queue, pop(source));
   }
+}
+
+bool HoldPool::has_ungrouped_frames() const {
+  return std::ranges::any_of(queues_,
+                             [](const HoldQueue* queue) { return queue->group == nullptr; });
 }
 
 size_t HoldPool::get_capacity(protocol::Time now) const {

@@ -88,13 +88,18 @@ class HoldPool {
  public:
   using Predicate = std::function<bool(const HeldFrame&)>;
 
+  static constexpr size_t kExtensionFactor = 16;
+
   HoldPool(size_t capacity_bytes, Counters& counters, protocol::Time now);
   ~HoldPool();
 
   bool empty() const { return queues_.empty(); }
+  /// True if a frame waits for anything but the peer that it is sent to.
+  bool has_ungrouped_frames() const;
   size_t get_used_bytes() const { return used_bytes_; }
   size_t get_capacity(protocol::Time now) const;
-  /// Multiplies the capacity by 16 until `end_time`, as in the first seconds after a start.
+  /// Multiplies the capacity by kExtensionFactor until `end_time`, as in the first seconds after a
+  /// start.
   void extend_capacity(protocol::Time end_time) {
     extended_until_ = std::max(extended_until_, end_time);
   }

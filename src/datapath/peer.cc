@@ -501,6 +501,10 @@ void Peer::run_protocol() {
                 std::max(now, backlog_.get_release_time(session_.get_answered_until()))});
   if (has_held_frames()) {
     last_held_at_ = now;
+    if (context_.release_schedule) {
+      deadline = std::min(deadline, now + ReleaseSchedule::kPollInterval);
+      context_.hold_pool.extend_capacity(now + 1s);
+    }
     const Duration size_timeout = get_size_timeout();
     backlog_.set_timeout(size_timeout);
     for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
@@ -554,6 +558,9 @@ void Peer::update_admissions() {
     renewal_time = unleased_gate_.is_awaiting_probe(context_.now)
                        ? protocol::kDistantPast
                        : std::min(renewal_time, unleased_gate_.get_probe_time());
+  }
+  if (is_delayed(context_.now)) {
+    renewal_times_.fill(protocol::kDistantPast);
   }
   const bool accepts_all_tags = session_.get_max_tag_count() >= wire::kMaxTagCount;
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {

@@ -351,6 +351,11 @@ class alignas(64) Peer final : private protocol::RequestSink {
                    const ValidatedFrame& frame, uint32_t flow_hash, uint32_t broadcast_id);
   void hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_id);
   protocol::LaneTable::Fit check_size(uint8_t lane, size_t outer_size, protocol::Time enqueued_at);
+  /// True if a take-over still delays a frame that has arrived at `arrival_time`.
+  bool is_delayed(protocol::Time arrival_time) const {
+    return context_.release_schedule &&
+           context_.release_schedule->get_release_time(address_, arrival_time) > context_.now;
+  }
   void release_frames();
   uint16_t get_unleased_mtu() const;
   /// Sends, fragments or refuses the lane's first frame. Returns false if it has to wait.

@@ -186,7 +186,8 @@ void Peer::release_frames() {
 }
 
 bool Peer::release_first_frame(uint8_t lane) {
-  if (backlog_.get_queue(lane).empty()) {
+  if (backlog_.get_queue(lane).empty() ||
+      is_delayed(backlog_.get_queue(lane).front()->enqueued_at)) {
     return false;
   }
   const wire::Format format = protocol::get_format(admissions_[lane].path);
