@@ -13,6 +13,9 @@ constexpr size_t kSource = 1;
 constexpr size_t kMaxFindingCount = 100;
 /// Each scope takes a pass over the remaining pairs.
 constexpr size_t kMaxScopeCount = 30;
+/// A working pair speaks against a scope more than a failing one speaks for it, because a failing
+/// pair has a second end that can be its cause.
+constexpr int64_t kSuccessWeight = 2;
 
 /// By symptom: a pair that works in one of these formats does not have it.
 constexpr std::array<wire::FormatSet, kSymptomNames.size()> kRefutingFormats = {
@@ -133,41 +136,32 @@ bool PathEvidence::contains_pair(Scope scope, Pair pair) const {
                        : hosts_[pair[scope.end]].rack == scope.index;
 }
 
-// The scope with the most failing pairs, among those in which most pairs fail.
-std::optional<PathEvidence::Scope> PathEvidence::select_scope(
-    Symptom symptom, const std::vector<Pair>& pairs) const {
-  std::optional<Scope> best;
-  uint64_t best_count = 1;
-  const auto consider_scope = [&](Scope scope, uint64_t count, const SuccessCounts& successes) {
-    if (count > std::max(best_count, successes[scope.end][static_cast<size_t>(symptom)])) {
-      best = scope;
-      best_count = count;
+// Among the scopes in which most pairs fail, the one that explains the most of them.
+std::optional<PathEvidence::Candidate> PathEvidence::select_scope(
+    Symptom symptom, size_t end, const std::vector<Pair>& pairs) const {
+  std::vector<int64_t> host_counts(hosts_.size());
+  std::vector<int64_t> rack_counts(racks_.size());
+  for (const Pair& pair : pairs) {
+    const size_t rack = hosts_[pair[end]].rack;
+    ++host_counts[pair[end]];
+    // As with a rack's successes, only the pairs that cross its boundary count.
+    rack_counts[rack] += rack != hosts_[pair[1 - end]].rack ? 1 : 0;
+  }
+  std::optional<Candidate> best;
+  const auto consider_scope = [&](Scope scope, int64_t count, const SuccessCounts& successes) {
+    const int64_t success_count = successes[end][static_cast<size_t>(symptom)];
+    const int64_t score = count - kSuccessWeight * success_count;
+    if (count > std::max<int64_t>(1, success_count) && (!best || score > best->score)) {
+      best = {scope, score};
     }
   };
-  for (const size_t end : {kDestination, kSource}) {
-    std::vector<uint64_t> host_counts(hosts_.size());
-    std::vector<uint64_t> rack_counts(racks_.size());
-    std::vector<absl::flat_hash_set<size_t>> failing_hosts(racks_.size());
-    for (const Pair& pair : pairs) {
-      const size_t rack = hosts_[pair[end]].rack;
-      ++host_counts[pair[end]];
-      // As with a rack's successes, only the pairs that cross its boundary count.
-      if (rack != hosts_[pair[1 - end]].rack) {
-        ++rack_counts[rack];
-        failing_hosts[rack].insert(pair[end]);
-      }
-    }
-    for (size_t index = 0; index < racks_.size(); ++index) {
-      if (!racks_[index].name.empty() && failing_hosts[index].size() > 1) {
-        consider_scope({end, false, index}, rack_counts[index], racks_[index].success_counts);
-      }
-    }
-    for (size_t index = 0; index < hosts_.size(); ++index) {
-      consider_scope({end, true, index}, host_counts[index], hosts_[index].success_counts);
-    }
-    // A few senders can fail toward several racks, and have no other pair that would clear them.
-    if (best) {
-      return best;
+  // Hosts come first, so that a rack must explain more than one of its hosts does.
+  for (size_t index = 0; index < hosts_.size(); ++index) {
+    consider_scope({end, true, index}, host_counts[index], hosts_[index].success_counts);
+  }
+  for (size_t index = 0; index < racks_.size(); ++index) {
+    if (!racks_[index].name.empty()) {
+      consider_scope({end, false, index}, rack_counts[index], racks_[index].success_counts);
     }
   }
   return best;
@@ -178,29 +172,41 @@ std::string PathEvidence::describe_host(size_t index) const {
   return rack.empty() ? hosts_[index].name : fmt::format("{} (rack {})", hosts_[index].name, rack);
 }
 
-api::PathFinding PathEvidence::describe_scope(Symptom symptom, Scope scope,
-                                              std::span<const Pair> pairs) const {
+std::vector<std::string> PathEvidence::list_host_names(size_t end,
+                                                       std::span<const Pair> pairs) const {
   std::set<size_t> indexes;
   for (const Pair& pair : pairs) {
-    indexes.insert(pair[scope.end]);
+    indexes.insert(pair[end]);
   }
   std::vector<std::string> names;
   names.reserve(indexes.size());
   for (const size_t index : indexes) {
     names.push_back(hosts_[index].name);
   }
-  const std::string& rack = racks_[hosts_[*indexes.begin()].rack].name;
-  const bool is_destination = scope.end == kDestination;
-  api::PathFinding finding = make_finding(
-      symptom,
-      fmt::format("{}_{}", is_destination ? "to" : "from", scope.is_host ? "host" : "rack"),
-      pairs.size(),
-      fmt::format("{} {}", is_destination ? "toward" : "from",
-                  scope.is_host ? "host " + describe_host(scope.index)
-                                : fmt::format("rack {}, {}", rack,
-                                              inventory::describe_names("host", names))));
+  return names;
+}
+
+std::string PathEvidence::describe_location(Scope scope, std::span<const Pair> pairs) const {
+  return fmt::format("{} {}", scope.end == kDestination ? "toward" : "from",
+                     scope.is_host ? "host " + describe_host(scope.index)
+                                   : fmt::format("rack {}, {}", racks_[scope.index].name,
+                                                 inventory::describe_names(
+                                                     "host", list_host_names(scope.end, pairs))));
+}
+
+api::PathFinding PathEvidence::describe_scope(Symptom symptom, Scope scope,
+                                              std::optional<Scope> alternative,
+                                              std::span<const Pair> pairs) const {
+  api::PathFinding finding =
+      make_finding(symptom,
+                   fmt::format("{}_{}", scope.end == kDestination ? "to" : "from",
+                               scope.is_host ? "host" : "rack"),
+                   pairs.size(),
+                   describe_location(scope, pairs) +
+                       (alternative ? ", or " + describe_location(*alternative, pairs) : ""));
+  const std::vector<std::string> names = list_host_names(scope.end, pairs);
   finding.mutable_hosts()->Assign(names.begin(), names.end());
-  finding.set_rack(rack);
+  finding.set_rack(racks_[hosts_[pairs.front()[scope.end]].rack].name);
   return finding;
 }
 
@@ -208,13 +214,26 @@ std::vector<api::PathFinding> PathEvidence::locate_failures(Symptom symptom) con
   std::vector<api::PathFinding> findings;
   std::vector<Pair> pairs = failures_[static_cast<size_t>(symptom)];
   while (findings.size() < kMaxScopeCount) {
-    const std::optional<Scope> scope = select_scope(symptom, pairs);
-    if (!scope) {
+    std::optional<Candidate> best = select_scope(symptom, kDestination, pairs);
+    std::optional<Candidate> other = select_scope(symptom, kSource, pairs);
+    if (!best || (other && other->score > best->score)) {
+      std::swap(best, other);
+    }
+    if (!best) {
       break;
     }
     const auto first_explained = std::partition(
-        pairs.begin(), pairs.end(), [&](Pair pair) { return !contains_pair(*scope, pair); });
-    findings.push_back(describe_scope(symptom, *scope, {first_explained, pairs.end()}));
+        pairs.begin(), pairs.end(), [&](Pair pair) { return !contains_pair(best->scope, pair); });
+    const std::span<const Pair> explained(first_explained, pairs.end());
+    // If one rack fails toward another and neither has a working pair, the filter can be at either.
+    std::optional<Scope> alternative;
+    if (other && other->score == best->score &&
+        std::ranges::all_of(explained, [scope = other->scope, this](Pair pair) {
+          return contains_pair(scope, pair);
+        })) {
+      alternative = other->scope;
+    }
+    findings.push_back(describe_scope(symptom, best->scope, alternative, explained));
     pairs.erase(first_explained, pairs.end());
   }
   std::ranges::sort(pairs);

@@ -35,10 +35,10 @@ class PathEvidence {
   const std::string* find_host_name(uint32_t address) const;
 
  private:
-  /// The indexes of the destination and the source, in the order in which they are suspected.
+  /// The indexes of the destination and the source.
   using Pair = std::array<size_t, 2>;
   /// By the end of the pair and the symptom that the pair refutes.
-  using SuccessCounts = std::array<std::array<uint64_t, kSymptomNames.size()>, 2>;
+  using SuccessCounts = std::array<std::array<int64_t, kSymptomNames.size()>, 2>;
   struct Host {
     std::string name;
     /// Index in racks_.
@@ -55,15 +55,22 @@ class PathEvidence {
     size_t end;
     bool is_host;
     size_t index;
-
-    auto operator<=>(const Scope&) const = default;
+  };
+  struct Candidate {
+    Scope scope;
+    int64_t score;
   };
 
   std::optional<Pair> find_pair(const std::string& source, uint32_t destination) const;
   void count_success(Pair pair, wire::FormatSet formats);
   bool contains_pair(Scope scope, Pair pair) const;
-  std::optional<Scope> select_scope(Symptom symptom, const std::vector<Pair>& pairs) const;
-  api::PathFinding describe_scope(Symptom symptom, Scope scope, std::span<const Pair> pairs) const;
+  std::optional<Candidate> select_scope(Symptom symptom, size_t end,
+                                        const std::vector<Pair>& pairs) const;
+  std::vector<std::string> list_host_names(size_t end, std::span<const Pair> pairs) const;
+  std::string describe_location(Scope scope, std::span<const Pair> pairs) const;
+  /// `alternative` explains `pairs` equally well.
+  api::PathFinding describe_scope(Symptom symptom, Scope scope, std::optional<Scope> alternative,
+                                  std::span<const Pair> pairs) const;
   std::string describe_host(size_t index) const;
 
   std::vector<Host> hosts_;

@@ -56,6 +56,31 @@ def test_filter_around_half_of_a_rack_names_only_those_hosts(make_cluster):
         for name in ["h7", "h8"]])
 
 
+@pytest.mark.parametrize("switched_hosts, expected", [
+    # The filtered rack is the first to switch, and only one of its hosts has reported so far.
+    ([5], [("fallback", "from_rack", ["h5"], 6)]),
+    ([5, 6], [("fallback", "from_rack", ["h5", "h6"], 12)]),
+    ([1, 2, 5, 6], [("fallback", "from_rack", ["h5", "h6"], 12),
+                    ("fallback", "to_rack", ["h5", "h6"], 4)]),
+])
+def test_rollout_by_rack_names_only_the_filtered_rack(make_cluster, switched_hosts, expected):
+    def select_report(source, destination):
+        if source not in switched_hosts:
+            return {"active_formats": VXLAN}
+        return FALLBACK if (source in (5, 6)) != (destination in (5, 6)) else HEALTHY
+
+    cluster = make_cluster().start_fleet(8)
+    report_peers(cluster, select_report)
+    wait_until(lambda: get_findings(cluster.get_status()) == expected)
+
+
+def test_filter_between_the_only_two_racks_names_both(cluster):
+    report_peers(cluster, lambda _, destination: FALLBACK if destination > 2 else HEALTHY,
+                 ["h1", "h2"])
+    wait_until(lambda: "toward rack r2, 2 hosts (h3, h4), or from rack r1, 2 hosts (h1, h2), on 4"
+               in cluster.run_ctl("status"))
+
+
 def test_pause_names_the_filtered_rack_and_not_the_canary(make_cluster):
     cluster = make_cluster().start_fleet(6)
     cluster.run_ctl(*START)
