@@ -65,7 +65,11 @@ HttpServer::HttpServer(Replica& replica, const common::Endpoint& endpoint,
           return httplib::Server::HandlerResponse::Unhandled;
         }
         response.status = 401;
-        response.set_header("WWW-Authenticate", "Basic realm=\"Overlay\"");
+        // A browser answers a Basic challenge with a prompt, and withholds the status from a
+        // script.
+        response.set_header("WWW-Authenticate", request.has_header("X-Requested-With")
+                                                    ? "Bearer realm=\"Overlay\""
+                                                    : "Basic realm=\"Overlay\"");
         response.set_content("The password is the content of dashboard.token.\n", "text/plain");
         return httplib::Server::HandlerResponse::Handled;
       });

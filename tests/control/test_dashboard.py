@@ -146,6 +146,32 @@ def test_rollback_shows_what_is_unconfirmed_and_no_old_outcome(cluster, browser)
     assert "aborted by admin" in get_text(browser, "rollout")
 
 
+def test_empty_lists_say_what_is_unknown(cluster, browser):
+    cluster.run_ctl("stage", "switched", "--all", "--wait")
+    open_dashboard(browser, cluster)
+    wait_until(lambda: get_text(browser, "problems") == "None")
+    for name in ["pair", "host"]:
+        browser.find_element(By.ID, f"{name}-search").send_keys("no-such-host")
+        assert get_text(browser, f"{name}s").endswith("No match")
+
+    cluster.hosts["h1"].blocked_formats = {cluster.hosts["h2"].address: 1}
+    cluster.run_ctl("stage", "expanded", "--all")
+    wait_until(lambda: "VXLAN (UDP port 4789) is blocked from h1" in get_text(browser, "problems"))
+
+    for member in cluster.members:
+        member.kill()
+    wait_until(lambda: get_text(browser, "events") == "Unknown while etcd is unavailable", 60)
+
+
+def test_changed_token_is_reported_as_a_refusal(cluster, browser):
+    open_dashboard(browser, cluster)
+    wait_until(lambda: "4 of 4 hosts" in get_text(browser, "summary"))
+    cluster.controllers[0].kill()
+    (cluster.credentials / "controller/dashboard.token").write_text("another-token-of-24-bytes")
+    cluster.controllers[0].start()
+    wait_until(lambda: "refuses the password" in get_text(browser, "warnings"))
+
+
 def test_keyboard_reaches_the_matrix_and_the_host_table(cluster, browser):
     open_dashboard(browser, cluster)
     wait_until(lambda: "h4 r2 192.0.2.4 connected legacy" in get_text(browser, "hosts"))

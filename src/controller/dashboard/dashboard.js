@@ -15,6 +15,7 @@ const HOST_LABEL_WIDTH = 58;
 const STAGE_STRIP_WIDTH = 8;
 const LINE_HEIGHT = 11;
 const MAX_ROW_COUNT = 200;
+const PATH_BLOCKER_REASONS = ['blocked_path', 'unreachable'];
 
 let data = null;
 let updateTime = null;
@@ -64,8 +65,12 @@ function drawLegend(id, entries) {
   }));
 }
 
+// Without etcd, this controller learns nothing from the other replicas' hosts.
+const describeEmptyList = () => (data.status.is_store_available ? 'None' : 'Unknown while etcd is unavailable');
+const describeEmptySearch = (id) => (getElement(id).value.trim() ? 'No match' : describeEmptyList());
+
 // A cell is a string or an element.
-function drawTable(id, rows, totalCount = rows.length, headings = []) {
+function drawTable(id, rows, {totalCount = rows.length, headings = [], emptyText = describeEmptyList()} = {}) {
   const table = createElement('table');
   if (headings.length > 0) {
     table.createTHead().insertRow().append(...headings.map((text) => createElement('th', text)));
@@ -76,7 +81,7 @@ function drawTable(id, rows, totalCount = rows.length, headings = []) {
     cells.forEach((cell) => row.insertCell().append(cell));
   }
   const omittedCount = totalCount - body.rows.length;
-  const note = createElement('p', totalCount === 0 ? 'None' : '');
+  const note = createElement('p', totalCount === 0 ? emptyText : '');
   if (omittedCount > 0) note.textContent = `and ${formatCount(omittedCount)} more`;
   note.className = 'note';
   replaceContent(id, table, note);
@@ -131,13 +136,16 @@ function drawStages(status) {
 function drawProblems(status) {
   const rows = [
     ...status.path_findings.map(({symptom, summary}) => [symptom === 'fallback' ? symptom : 'loss', summary]),
+    // The path check also tests pairs and formats that carry no traffic.
+    ...status.blockers.filter(({reason}) => PATH_BLOCKER_REASONS.includes(reason))
+        .map(({detail}) => ['path check', detail]),
     ...status.absent_hosts.map((name) => ['absent', `${name} is down or cut off from the controllers`]),
     ...hosts.filter((host) => host.error).map((host) => ['error', `${host.name}: ${host.error}`]),
     ...status.bad_paths.map((path) => [`${path.cause} path`,
       `${path.source} → ${path.destination}, ${path.format} from source port ${path.source_port}` +
       (path.path_mtu ? `, MTU ${path.path_mtu}` : '')]),
   ];
-  drawTable('problems', rows, rows.length + status.bad_path_count - status.bad_paths.length);
+  drawTable('problems', rows, {totalCount: rows.length + status.bad_path_count - status.bad_paths.length});
 }
 
 function drawLists({status, events, narrow_paths: paths, mtu_reductions: reductions, ...counts}) {
@@ -153,7 +161,7 @@ function drawLists({status, events, narrow_paths: paths, mtu_reductions: reducti
       `network ${network.network}`,
       `${data.new_format} lowers ${network.vm} from ${network.current_mtu} to ${network.reduced_mtu}; ` +
       `needs underlay MTU ${network.required_underlay_mtu}`]),
-  ], counts.narrow_path_count + counts.mtu_reduction_count);
+  ], {totalCount: counts.narrow_path_count + counts.mtu_reduction_count});
   drawTable('events', events.map((event) => [formatTime(new Date(event.time)), event.action,
     event.actor === 'controller' ? event.detail : `${event.actor}: ${event.detail}`]).reverse());
 }
@@ -178,7 +186,7 @@ function drawPairs() {
       });
     });
   }
-  drawTable('pairs', rows);
+  drawTable('pairs', rows, {emptyText: describeEmptySearch('pair-search')});
 }
 
 function describeHost(host) {
@@ -193,8 +201,11 @@ function describeHost(host) {
 function drawHosts() {
   const isMatch = makeMatcher('host-search');
   const rows = hosts.map(describeHost).filter((cells) => isMatch(cells.join(' ')));
-  drawTable('hosts', rows.slice(0, MAX_ROW_COUNT).map(([name, ...cells]) => [createElement('button', name), ...cells]),
-      rows.length, ['Host', 'Rack', 'Address', 'Connection', 'Stage', 'Pending target', 'Build', 'Error']);
+  drawTable('hosts', rows.slice(0, MAX_ROW_COUNT).map(([name, ...cells]) => [createElement('button', name), ...cells]), {
+    totalCount: rows.length,
+    headings: ['Host', 'Rack', 'Address', 'Connection', 'Stage', 'Pending target', 'Build', 'Error'],
+    emptyText: describeEmptySearch('host-search'),
+  });
 }
 
 // Splits the hosts from `first` to `end` into runs of at most `maxSize` hosts of one rack.
@@ -401,11 +412,19 @@ function showHostInMatrix(event) {
   getElement('matrix').focus();
 }
 
+// `response` is undefined if none arrived.
+function describeFailure(response, error) {
+  if (!response) return `The controller does not answer (${error.message}).`;
+  if (response.status === 401) return 'The controller refuses the password. Reload the page, and enter the content of dashboard.token.';
+  return `The controller's answer cannot be shown (${error.message}).`;
+}
+
 async function refreshPage() {
+  let response;
   try {
     // location.origin has no user:password part, which fetch() would refuse.
-    const response = await fetch(new URL('api/dashboard', location.origin + location.pathname),
-        {signal: AbortSignal.timeout(10000)});
+    response = await fetch(new URL('api/dashboard', location.origin + location.pathname),
+        {headers: {'X-Requested-With': 'fetch'}, signal: AbortSignal.timeout(10000)});
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
     data = await response.json();
     updateTime = new Date();
@@ -421,7 +440,7 @@ async function refreshPage() {
     drawMatrixLegend();
     drawMatrix();
   } catch (error) {
-    drawWarnings([`The controller does not answer (${error.message}). This page is out of date.`]);
+    drawWarnings([`${describeFailure(response, error)} This page is out of date.`]);
   }
   setTimeout(refreshPage, POLL_INTERVAL_MS);
 }
