@@ -75,6 +75,29 @@ TEST_F(Authentication, ARequestForAReplyInAnUnknownFormatIsAnsweredInItsOwn) {
   expect_all_delivered();
 }
 
+TEST_F(Authentication, RequestsOfRelease030AndWitnessMarkersGetNoReply) {
+  send_frame();
+  const Datagram request = find_messages(MessageType::kLeaseRequest).at(0);
+  const auto is_answered = [&](MessageType type, bool is_granted, wire::CapabilitySet omitted) {
+    wire::ControlMessage message = request.decode_message().value_or(wire::ControlMessage{});
+    message.type = type;
+    message.is_granted = is_granted;
+    message.capabilities &= ~omitted;
+    Buffer frame(wire::kMaxControlFrameSize);
+    frame.resize(wire::encode_control_frame(message, get_address(0), get_address(1), kKey, frame));
+    Datagram datagram = request;
+    datagram.payload = encapsulate_frame(0, 1, request.format, wire::kManagementVni, frame).payload;
+    fleet.sent_datagrams.clear();
+    fleet.inject_datagram(datagram);
+    return !fleet.sent_datagrams.empty();
+  };
+  EXPECT_TRUE(is_answered(MessageType::kLeaseRequest, false, 0));
+  EXPECT_FALSE(
+      is_answered(MessageType::kLeaseRequest, false, wire::to_set(wire::Capability::kAliases)));
+  EXPECT_TRUE(is_answered(MessageType::kMarker, false, 0));
+  EXPECT_FALSE(is_answered(MessageType::kMarker, true, 0));
+}
+
 TEST_F(Authentication, ReplayingAWholeFallbackChangesNothing) {
   send_stream(100ms, 100us);
   forward_link.blocked_formats = wire::to_set(kGeneve);
