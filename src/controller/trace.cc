@@ -7,6 +7,7 @@
 #include <netinet/ip6.h>
 
 #include "controller/path_evidence.h"
+#include "datapath/policy.h"
 #include "inventory/edit.h"
 #include "inventory/mtu.h"
 #include "inventory/request_error.h"
@@ -31,6 +32,10 @@ template <typename Header>
 void append_ip_header(std::string& frame, uint16_t ether_type, const Header& header) {
   append_big_endian(frame, ether_type, 2);
   frame.append(reinterpret_cast<const char*>(&header), sizeof(header));
+}
+
+std::span<const uint32_t> get_tags(const schema::Vm& vm) {
+  return {vm.tags().data(), static_cast<size_t>(vm.tags_size())};
 }
 
 /// An IP header without a payload if both VMs have an address of one family, else a non-IP frame.
@@ -127,6 +132,8 @@ api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request)
     if (source.vni() != destination.vni()) {
       return response.set_verdict("different_networks");
     }
+    response.set_are_replies_denied(
+        !datapath::Policy(network).allows(get_tags(destination), get_tags(source)));
     tag_count = network.omit_tags_to_fit() ? 0 : source.tags_size();
     bool is_non_ip = false;
     command.mutable_trace()->mutable_source()->set_vni(source.vni());

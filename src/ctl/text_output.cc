@@ -259,10 +259,13 @@ std::string format_preflight(const api::PreflightReport& report) {
 }
 
 std::string format_trace(const api::TraceResponse& response) {
+  const bool is_one_way = response.is_allowed_by_policy() && response.are_replies_denied();
   std::vector<Row> rows = {
       {"Network", fmt::format("{} (VNI {})", response.network(), response.vni())},
       {"Hosts", fmt::format("{} -> {}", response.source_host(), response.destination_host())},
-      {"Verdict", response.verdict()},
+      {"Verdict", response.verdict() + (is_one_way ? ", but no connection can open: the rules deny "
+                                                     "the opposite direction, including ARP replies"
+                                                   : "")},
       {"Policy", response.is_allowed_by_policy() ? "allow" : "deny"}};
   if (response.outer_source_port() == 0) {
     return format_table(rows);

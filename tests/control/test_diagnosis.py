@@ -125,6 +125,19 @@ def test_trace_reaches_a_host_on_another_replica(cluster):
     assert "'v9': not in the inventory" in cluster.run_ctl("trace", "v2", "v9", status=2)
 
 
+def test_trace_reports_denied_replies(cluster):
+    cluster.hosts["h2"].answer_command = lambda command: host_api_pb2.CommandResult(
+        trace={"is_allowed_by_policy": True})
+    cluster.run_ctl("network", "add", "shop", "--vni", 9, "--default", "deny", "--rule",
+                    "allow:1:2", "--rule", "allow:1:3", "--rule", "allow:3:1")
+    for tag in (1, 2, 3):
+        cluster.run_ctl("vm", "add", f"tag{tag}", "--network", "shop", "--host", f"h{tag + 1}",
+                        "--mac", f"02:00:00:00:01:0{tag}", "--tags", tag)
+    for destination, is_denied in [("tag2", True), ("tag3", False)]:
+        assert cluster.read_json("trace", "tag1", destination)["are_replies_denied"] == is_denied
+        assert ("no connection" in cluster.run_ctl("trace", "tag1", destination)) == is_denied
+
+
 def test_trace_describes_the_path_to_which_a_lane_was_steered(cluster):
     cluster.hosts["h2"].answer_command = lambda command: host_api_pb2.CommandResult(trace={
         "lane": 3, "outer_source_port": 61440 + 16 + 5, "is_allowed_by_policy": True,
