@@ -9,12 +9,11 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "adopt/clsact_qdiscs.h"
 #include "adopt/daemon_client.h"
 #include "adopt/fdb_sync.h"
-#include "adopt/path_spread.h"
 #include "adopt/preconditions.h"
 #include "adopt/uplink_check.h"
+#include "bridge/packet_hold.h"
 #include "bridge/port_binder.h"
 #include "common/file.h"
 #include "common/system_error.h"
@@ -28,8 +27,6 @@ using bridge::AdoptionRecord;
 
 constexpr auto kDeviceTimeout = 10s;
 constexpr auto kDevicePollInterval = 10ms;
-/// For the queues that build up after the measurement, and for the peers that answer no probe.
-constexpr auto kMinPathDelaySpread = 4ms;
 
 template <typename Predicate, typename Describe>
 void wait_until(Predicate predicate, Describe describe) {
@@ -69,6 +66,10 @@ class Adoption {
         steering_(Steering::find_classifier()) {
     refuse_obsolete_classifier();
     get_address_holder(links_, view.address);
+    // overlayd finishes the change of a command that was killed.
+    if (steering_ && has_packet_hold(*steering_)) {
+      wait_for_owner_change(make_change_options());
+    }
   }
 
   std::optional<OwnerChangeResult> take_over_host() {
@@ -89,7 +90,6 @@ class Adoption {
     options_.check_manageable();
     check_writable(state_directory);
 
-    std::optional<OwnerChangeResult> result;
     try {
       Steering& steering = prepare_classifier(record, uplinks, daemon);
       if (saved_record) {
@@ -101,7 +101,7 @@ class Adoption {
       }
       if (!is_adopted) {
         wait_for_ports(daemon);
-        result = give_traffic_to_daemon(steering, daemon);
+        give_traffic_to_daemon(daemon.channel, make_change_options());
       }
     } catch (const std::runtime_error&) {
       if (!saved_record && !(steering_ && steering_->get_owner() == bridge::kOwnerDaemon)) {
@@ -114,7 +114,7 @@ class Adoption {
       spdlog::warn("{}", problem);
     }
     options_.set_managed(true);
-    return result;
+    return is_adopted ? std::nullopt : std::optional(wait_for_owner_change(make_change_options()));
   }
 
   std::optional<OwnerChangeResult> hand_back_host() {
@@ -135,9 +135,8 @@ class Adoption {
     std::optional<OwnerChangeResult> result;
     if (steering_ && is_owned_by_daemon) {
       update_tunnel_entries();
-      result = run_owner_change(
-          *steering_, {.new_owner = bridge::kOwnerKernel,
-                       .flush_old_owner = std::bind_front(&Adoption::flush_old_owner, this)});
+      give_traffic_to_kernel(*steering_, make_change_options());
+      result = wait_for_owner_change(make_change_options());
     }
     if (state_directory) {
       bridge::remove_adoption_record(*state_directory);
@@ -200,7 +199,7 @@ class Adoption {
 
   /// Leaves the traffic with its present owner.
   Steering& prepare_classifier(const AdoptionRecord& record, std::span<const int> uplinks,
-                               const LiveDaemon& daemon) {
+                               LiveDaemon& daemon) {
     Steering& steering = steering_ ? *steering_
                                    : steering_.emplace(Steering::install_classifier(
                                          netlink_, {record.hook_type, view_.address,
@@ -210,7 +209,7 @@ class Adoption {
     steering.get_state().receive_port = daemon.receive_port;
     if (record.hook_type == bridge::HookType::kClsact &&
         steering.get_owner() == bridge::kOwnerKernel) {
-      prepare_clsact_hooks(steering, uplinks);
+      prepare_clsact_hooks(uplinks, daemon);
     }
     for (const int ifindex : uplinks) {
       steering.attach_uplink(ifindex);
@@ -218,15 +217,13 @@ class Adoption {
     return steering;
   }
 
-  void prepare_clsact_hooks(Steering& steering, std::span<const int> uplinks) {
+  void prepare_clsact_hooks(std::span<const int> uplinks, LiveDaemon& daemon) {
     std::vector<int> ifindexes(uplinks.begin(), uplinks.end());
     for (const VxlanNetwork& network : networks_) {
       ifindexes.push_back(network.vxlan_device.ifindex);
       std::ranges::transform(network.guest_ports, std::back_inserter(ifindexes), &Link::ifindex);
     }
-    Gate gate(netlink_, steering);
-    const auto channel = share_hold_queue(options_.paths.runtime_directory, gate.get_descriptor());
-    add_clsact_qdiscs(netlink_, steering, gate, ifindexes);
+    add_clsact_qdiscs(daemon.channel, ifindexes, options_.is_forced);
   }
 
   /// The caller reports the failure that has caused this, so a further one is only logged.
@@ -325,32 +322,15 @@ class Adoption {
     }
   }
 
-  bool flush_old_owner(std::chrono::milliseconds timeout) const {
-    return flush_daemon(options_.paths.runtime_directory, timeout) || options_.is_forced;
-  }
-
-  OwnerChangeResult give_traffic_to_daemon(Steering& steering, const LiveDaemon& daemon) {
-    OwnerChange change{.new_owner = bridge::kOwnerDaemon,
-                       .flush_old_owner = [](auto) { return true; },
-                       .is_new_owner_running = [&] { return daemon.is_running(); }};
-    return run_owner_change(steering, change);
-  }
-
-  OwnerChangeResult run_owner_change(Steering& steering, OwnerChange change) {
-    change.host_address = view_.address;
-    change.peers = view_.list_peers();
-    change.is_forced = options_.is_forced;
-    const PathDelaySpread spread =
-        options_.path_delay_spread_us
-            ? PathDelaySpread{std::chrono::microseconds(*options_.path_delay_spread_us)}
-            : measure_path_delay_spread(view_.address, change.peers, kMinPathDelaySpread);
-    change.path_delay_spread = spread.estimate;
-    change.has_unmeasured_path = spread.has_unmeasured_path;
-    std::optional<daemon::AdminChannel> channel;
-    change.on_hold_queue_created = [&](int hold_queue) {
-      channel = share_hold_queue(options_.paths.runtime_directory, hold_queue);
-    };
-    return change_owner(netlink_, steering, change);
+  OwnerChangeOptions make_change_options() const {
+    return {.runtime_directory = options_.paths.runtime_directory,
+            .host_address = view_.address,
+            .peers = view_.list_peers(),
+            .path_delay_spread =
+                options_.path_delay_spread_us
+                    ? std::optional(std::chrono::microseconds(*options_.path_delay_spread_us))
+                    : std::nullopt,
+            .is_forced = options_.is_forced};
   }
 
   const HostView& view_;

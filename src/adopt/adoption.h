@@ -32,8 +32,7 @@ struct AdoptionOptions {
   std::function<void(bool is_managed)> set_managed;
 };
 
-/// Excludes the other commands of this network namespace while the descriptor is open. The child
-/// process of an owner change inherits it, so a second command also waits for that.
+/// Excludes the other commands of this network namespace while the descriptor is open.
 common::FileDescriptor acquire_host_lock();
 
 /// True if the classifier gives the traffic to overlayd.

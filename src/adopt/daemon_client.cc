@@ -14,6 +14,14 @@ namespace {
 constexpr auto kStatusTimeout = std::chrono::seconds(10);
 constexpr auto kBindTimeout = std::chrono::seconds(120);
 
+nlohmann::json request_status(daemon::AdminChannel& channel) {
+  daemon::admin::Request request;
+  request.mutable_get_status();
+  return nlohmann::json::parse(channel.call_daemon(request, kStatusTimeout).status_json());
+}
+
+}  // namespace
+
 std::optional<daemon::AdminChannel> find_daemon(const std::filesystem::path& runtime_directory) {
   try {
     return daemon::AdminChannel::connect_to_daemon(runtime_directory);
@@ -22,14 +30,6 @@ std::optional<daemon::AdminChannel> find_daemon(const std::filesystem::path& run
     return std::nullopt;
   }
 }
-
-nlohmann::json request_status(daemon::AdminChannel& channel) {
-  daemon::admin::Request request;
-  request.mutable_get_status();
-  return nlohmann::json::parse(channel.call_daemon(request, kStatusTimeout).status_json());
-}
-
-}  // namespace
 
 nlohmann::json read_daemon_status(const std::filesystem::path& runtime_directory) {
   auto channel = daemon::AdminChannel::connect_to_daemon(runtime_directory);
@@ -87,22 +87,6 @@ std::set<uint32_t> LiveDaemon::find_silent_peers(const std::set<uint32_t>& peers
 
 bool is_daemon_running(const std::filesystem::path& runtime_directory) {
   return find_daemon(runtime_directory).has_value();
-}
-
-std::optional<daemon::AdminChannel> share_hold_queue(const std::filesystem::path& runtime_directory,
-                                                     int hold_queue) {
-  try {
-    auto channel = daemon::AdminChannel::connect_to_daemon(runtime_directory);
-    daemon::DescriptorList descriptors;
-    daemon::admin::Request request;
-    request.set_version(daemon::kAdminVersion);
-    request.set_hold_queue_descriptor(descriptors.add_duplicate(hold_queue));
-    channel.send_message(request, descriptors);
-    return channel;
-  } catch (const std::runtime_error& error) {
-    spdlog::debug("overlayd does not get the hold queue: {}", error.what());
-    return std::nullopt;
-  }
 }
 
 bool flush_daemon(const std::filesystem::path& runtime_directory,

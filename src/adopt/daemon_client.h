@@ -13,8 +13,6 @@
 namespace overlay::adopt {
 
 struct LiveDaemon {
-  /// False once this process has exited. A successor may not be live yet.
-  bool is_running() const { return !channel.wait_until_readable({}); }
   /// Makes it find the classifier and attach the ports. Returns the devices that carry no traffic.
   std::vector<std::string> bind_ports();
   /// Returns those of `peers` that answer no signed echo in VXLAN or, with `accepts_any_format`, in
@@ -36,14 +34,10 @@ LiveDaemon connect_to_live_daemon(const std::filesystem::path& runtime_directory
 /// Returns the output of `overlayd status --json`. Throws std::runtime_error if it does not run.
 nlohmann::json read_daemon_status(const std::filesystem::path& runtime_directory);
 
+/// Returns nothing, with a warning, if it does not run.
+std::optional<daemon::AdminChannel> find_daemon(const std::filesystem::path& runtime_directory);
 /// True for a paused overlayd too.
 bool is_daemon_running(const std::filesystem::path& runtime_directory);
-
-/// Gives overlayd a copy of the descriptor `hold_queue`. It releases that queue's packets when
-/// every process has closed the returned channel. Does not wait for it, and returns nothing if it
-/// does not run.
-std::optional<daemon::AdminChannel> share_hold_queue(const std::filesystem::path& runtime_directory,
-                                                     int hold_queue);
 
 /// True once overlayd has delivered every frame that has reached it, or if it does not run.
 bool flush_daemon(const std::filesystem::path& runtime_directory,

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "adopt/echo_prober.h"
 #include "common/address.h"
+#include "io/probe/echo_prober.h"
 
 namespace overlay::adopt {
 namespace {
@@ -35,7 +35,7 @@ std::vector<std::string> list_delivery_problems(const HostView& view, LiveDaemon
     if (!silent_peers.empty()) {
       // The kernel does not reach a peer either that alone answers no ICMP echo.
       const std::set<uint32_t> reachable_peers =
-          EchoProber(view.address).probe_peers(peers, kIcmpTimeout);
+          io::EchoProber(view.address).probe_peers(peers, kIcmpTimeout);
       std::erase_if(silent_peers, [&](uint32_t peer) {
         return !reachable_peers.empty() && !reachable_peers.contains(peer);
       });

@@ -1,127 +1,156 @@
 #include "adopt/owner_change.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
-#include <sys/wait.h>
 
-#include <csignal>
 #include <thread>
 
-#include "adopt/echo_prober.h"
-#include "common/system_error.h"
-#include "protocol/time.h"
+#include "adopt/daemon_client.h"
+#include "adopt/path_spread.h"
+#include "adopt/refusal_error.h"
 
 namespace overlay::adopt {
 namespace {
 
 using namespace std::chrono_literals;
+using daemon::AdminChannel;
+using daemon::admin::OwnerChangeRequest;
 
-/// For the flush and for the echoes. An attempt that exceeds it is cancelled, and the next has
-/// twice as long.
-constexpr std::chrono::milliseconds kFirstTimeout = 32ms;
-constexpr std::chrono::milliseconds kMaxTimeout = 512ms;
-/// For the flush before each attempt. It delays no frame, so it can wait for a lease to expire.
-constexpr std::chrono::milliseconds kOpenGateFlushTimeout = 5s;
-/// Lets a packet that passed the classifier just before the gate closed reach its queue.
-constexpr auto kClassifierExitDelay = 100us;
+/// It delays no frame, so it can wait for a lease to expire.
+constexpr auto kFlushTimeout = 5s;
+/// A request can wait for the kernel's RTNL lock.
+constexpr auto kRequestTimeout = 120s;
+/// With --force, an overlayd that takes longer to answer counts as stopped.
+constexpr auto kForcedTimeout = 2s;
 
-/// For an unmeasured path it waits a packet's lifetime, unless that would risk held packets.
-void wait_for_spread(Gate& gate, const OwnerChange& change) {
-  // A guest on an unmanaged peer may get the whole burst, and its TAP device has a queue of 1,000
-  // by default. More packets arrive until the gate opens.
-  constexpr uint64_t kMaxHeldCount = 900;
-  constexpr auto kCheckInterval = 1ms;
-  const auto deadline = std::chrono::steady_clock::now() + protocol::kMaxPacketLifetime;
-  std::this_thread::sleep_for(change.path_delay_spread);
-  while (change.has_unmeasured_path && gate.get_held_count() < kMaxHeldCount &&
-         std::chrono::steady_clock::now() < deadline) {
-    gate.extend_deadline(kCheckInterval);
-    std::this_thread::sleep_for(kCheckInterval);
+daemon::admin::Response call_daemon(AdminChannel& channel, const OwnerChangeRequest& step) {
+  daemon::admin::Request request;
+  *request.mutable_owner_change() = step;
+  daemon::admin::Response response = channel.call_daemon(request, kRequestTimeout);
+  if (!response.error().empty()) {
+    throw RefusalError(response.error());
+  }
+  return response;
+}
+
+void prepare_change(AdminChannel& channel) {
+  OwnerChangeRequest step;
+  step.mutable_prepare();
+  try {
+    call_daemon(channel, step);
+  } catch (const RefusalError& error) {
+    throw std::runtime_error(
+        fmt::format("overlayd cannot change the owner; retry, or reload it if it is of an earlier "
+                    "release: {}",
+                    error.what()));
   }
 }
 
-/// Returns true if the old paths are empty. The gate is closed afterwards.
-bool drain_old_paths(Gate& gate, EchoProber& prober, const OwnerChange& change,
-                     std::chrono::milliseconds timeout) {
-  const std::set<uint32_t> responsive_peers = prober.probe_peers(change.peers, kMaxTimeout);
-  if (responsive_peers.size() < change.peers.size()) {
-    spdlog::warn(
-        "{} of {} peers answer no ICMP echo; only --path-delay-spread-us orders frames to them",
-        change.peers.size() - responsive_peers.size(), change.peers.size());
-  }
-  spdlog::debug("closing the gate");
-  gate.close_gate();
-  std::this_thread::sleep_for(kClassifierExitDelay);
-  gate.extend_deadline(timeout);
-  if (!change.flush_old_owner(timeout)) {
-    return false;
-  }
-  spdlog::debug("the old owner is flushed");
-  gate.extend_deadline(timeout + change.path_delay_spread);
-  if (prober.probe_peers(responsive_peers, timeout) != responsive_peers) {
-    spdlog::warn("a peer has not answered an ICMP echo within {} ms (--force proceeds at {} ms)",
-                 timeout.count(), kMaxTimeout.count());
-    if (!change.is_forced || timeout < kMaxTimeout) {
-      return false;
+void start_change(AdminChannel& channel, const OwnerChangeOptions& options, bool is_hand_back) {
+  OwnerChangeRequest step;
+  daemon::admin::OwnerChangePlan& plan = *step.mutable_start();
+  plan.set_is_hand_back(is_hand_back);
+  plan.set_is_forced(options.is_forced);
+  for (const auto& [peer, paths] :
+       measure_peer_paths(options.host_address, options.peers, options.path_delay_spread)) {
+    auto& message = (*plan.mutable_peers())[peer];
+    message.set_answers_echo(paths.answers_echo);
+    if (paths.spread) {
+      message.set_spread_us(std::chrono::ceil<std::chrono::microseconds>(*paths.spread).count());
     }
   }
-  spdlog::debug("the peers have answered");
-  wait_for_spread(gate, change);
-  return true;
+  call_daemon(channel, step);
 }
 
-void run_steps(Gate& gate, Steering& steering, EchoProber& prober, const OwnerChange& change) {
-  // A flush with the gate open finds a dead peer without delaying the frames of the others.
-  for (auto timeout = kFirstTimeout;
-       timeout <= kMaxTimeout && change.flush_old_owner(kOpenGateFlushTimeout); timeout *= 2) {
-    const bool is_drained = drain_old_paths(gate, prober, change, timeout);
-    if (is_drained && change.is_new_owner_running()) {
-      steering.set_owner(change.new_owner);
-      change.on_owner_changed();
-      spdlog::debug("the owner has changed");
-    }
-    gate.release_packets();
-    if (is_drained) {
-      return;
+/// Returns nothing if overlayd does not run or, with --force, does not answer.
+std::optional<AdminChannel> connect_if_running(const OwnerChangeOptions& options) {
+  std::optional<AdminChannel> channel = find_daemon(options.runtime_directory);
+  if (channel && options.is_forced) {
+    daemon::admin::Request request;
+    request.mutable_get_status();
+    try {
+      channel->call_daemon(request, kForcedTimeout);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("overlayd does not answer, and the frames that it has may be reordered: {}",
+                   error.what());
+      return std::nullopt;
     }
   }
+  return channel;
 }
 
-/// Keeps the child running when the terminal or the parent's process group gets a signal.
-void isolate_process() {
-  setsid();
-  sigset_t signals;
-  sigfillset(&signals);
-  sigprocmask(SIG_BLOCK, &signals, nullptr);
-  // Without the privilege for this, a busy host only lengthens the gap.
-  setpriority(PRIO_PROCESS, 0, PRIO_MIN);
+/// No process holds frames, so the owner changes only after the last packets have arrived.
+void wait_for_stopped_daemon(const OwnerChangeOptions& options) {
+  const protocol::Time stop_time = std::chrono::steady_clock::now();
+  protocol::Duration delay{};
+  for (const auto& [peer, paths] :
+       measure_peer_paths(options.host_address, options.peers, options.path_delay_spread)) {
+    delay = std::max(delay, paths.spread.value_or(protocol::kMaxPacketLifetime));
+  }
+  std::this_thread::sleep_until(stop_time + delay);
 }
 
 }  // namespace
 
-OwnerChangeResult change_owner(Netlink& netlink, Steering& steering, const OwnerChange& change) {
-  Gate gate(netlink, steering);
-  change.on_hold_queue_created(gate.get_descriptor());
-  EchoProber prober(change.host_address);
-  const pid_t child = common::check_system_call(fork(), "fork");
-  if (child == 0) {
-    isolate_process();
+void add_clsact_qdiscs(AdminChannel& channel, std::span<const int> ifindexes, bool is_forced) {
+  prepare_change(channel);
+  for (const int ifindex : ifindexes) {
+    OwnerChangeRequest step;
+    step.set_add_clsact_qdisc(ifindex);
     try {
-      run_steps(gate, steering, prober, change);
-    } catch (const std::exception& error) {
-      spdlog::error("{}", error.what());
-      gate.release_packets();
+      call_daemon(channel, step);
+    } catch (const RefusalError& error) {
+      if (!is_forced) {
+        throw RefusalError(fmt::format("{} (--force proceeds)", error.what()));
+      }
+      spdlog::warn("{}", error.what());
     }
-    _exit(0);
   }
-  common::retry_on_interrupt([&] { return waitpid(child, nullptr, 0); });
-  gate.release_packets();
-  if (steering.get_owner() != change.new_owner) {
+}
+
+void give_traffic_to_daemon(AdminChannel& channel, const OwnerChangeOptions& options) {
+  prepare_change(channel);
+  start_change(channel, options, /*is_hand_back=*/false);
+}
+
+void give_traffic_to_kernel(Steering& steering, const OwnerChangeOptions& options) {
+  std::optional<AdminChannel> channel = connect_if_running(options);
+  if (!channel) {
+    wait_for_stopped_daemon(options);
+    channel = connect_if_running(options);
+  }
+  if (!channel) {
+    steering.set_owner(bridge::kOwnerKernel);
+    return;
+  }
+  // The frames for a dead peer would wait in both owners.
+  if (!flush_daemon(options.runtime_directory, kFlushTimeout) && !options.is_forced) {
     throw std::runtime_error("the change was cancelled and traffic stays on its old path; retry");
   }
-  return {.hold_duration =
-              std::chrono::duration_cast<std::chrono::microseconds>(gate.get_hold_duration()),
-          .held_packet_count = gate.get_released_count()};
+  try {
+    prepare_change(*channel);
+  } catch (const std::runtime_error& error) {
+    if (!options.is_forced) {
+      throw;
+    }
+    spdlog::warn("frames may be reordered: {}", error.what());
+    steering.set_owner(bridge::kOwnerKernel);
+    return;
+  }
+  start_change(*channel, options, /*is_hand_back=*/true);
+}
+
+OwnerChangeResult wait_for_owner_change(const OwnerChangeOptions& options) {
+  std::optional<AdminChannel> channel = connect_if_running(options);
+  if (!channel) {
+    return {};
+  }
+  OwnerChangeRequest step;
+  step.mutable_wait();
+  const daemon::admin::OwnerChangeResult result = call_daemon(*channel, step).owner_change_result();
+  if (result.dropped_count() != 0) {
+    spdlog::warn("{} held packets were dropped", result.dropped_count());
+  }
+  return {std::chrono::microseconds(result.hold_us()), result.held_count()};
 }
 
 }  // namespace overlay::adopt

@@ -6,13 +6,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <functional>
 #include <map>
 #include <random>
 
-#include "adopt/echo_prober.h"
-#include "adopt/probe_socket.h"
 #include "bridge/steering_maps.h"
+#include "common/address.h"
+#include "io/probe/echo_prober.h"
+#include "io/probe/probe_socket.h"
 #include "wire/checksum.h"
 
 namespace overlay::adopt {
@@ -28,15 +28,14 @@ constexpr uint16_t kFirstSourcePort = 32768;
 constexpr auto kReplyTimeout = 512ms;
 /// A busy CPU delays single probes, so each port counts with its shortest round trip.
 constexpr int kMaxRoundCount = 3;
-/// For a path that drops the probes. overlayd takes a path that is 110 ms slower for a dead one,
-/// and the gate can hold 250,000 packets a second for this long.
-constexpr auto kUnmeasuredSpread = 128ms;
+/// For the queues that build up after the measurement.
+constexpr protocol::Duration kMinSpread = 4ms;
 
 class PathProber {
  public:
   explicit PathProber(uint32_t host_address)
-      : host_address_(host_address), socket_(open_probe_socket(IPPROTO_TCP, host_address)) {
-    filter_source_port(socket_, bridge::kVxlanUdpPort);
+      : host_address_(host_address), socket_(io::open_probe_socket(IPPROTO_TCP, host_address)) {
+    io::filter_source_port(socket_, bridge::kVxlanUdpPort);
   }
 
   void run_round(const std::set<uint32_t>& peers) {
@@ -87,7 +86,7 @@ class PathProber {
                   .add_bytes({reinterpret_cast<const uint8_t*>(&header), sizeof header})
                   .finish());
     send_times_[{peer, source_port}] = Clock::now();
-    send_to_peer(socket_, peer, {reinterpret_cast<const uint8_t*>(&header), sizeof header});
+    io::send_to_peer(socket_, peer, {reinterpret_cast<const uint8_t*>(&header), sizeof header});
   }
 
   void receive_replies() {
@@ -116,41 +115,59 @@ class PathProber {
   std::map<uint32_t, std::map<uint16_t, Clock::duration>> round_trips_;
 };
 
-}  // namespace
-
-PathDelaySpread measure_path_delay_spread(uint32_t host_address, const std::set<uint32_t>& peers,
-                                          std::chrono::microseconds minimum) {
+/// Returns the spreads of the peers that answer on every port.
+std::map<uint32_t, protocol::Duration> measure_spreads(uint32_t host_address,
+                                                       std::set<uint32_t> peers) {
   PathProber prober(host_address);
-  const auto is_measured = [&](uint32_t peer) {
-    return prober.get_answered_port_count(peer) == kProbesPerPeer;
-  };
-  std::set<uint32_t> uneven_peers = peers;
-  std::set<uint32_t> silent_peers;
-  for (int round = 0; round < kMaxRoundCount && !uneven_peers.empty(); ++round) {
-    prober.run_round(uneven_peers);
-    std::erase_if(uneven_peers, [&](uint32_t peer) {
-      if (prober.get_answered_port_count(peer) == 0) {
-        silent_peers.insert(peer);
-        return true;
+  std::map<uint32_t, protocol::Duration> spreads;
+  for (int round = 0; round < kMaxRoundCount && !peers.empty(); ++round) {
+    prober.run_round(peers);
+    std::erase_if(peers, [&](uint32_t peer) {
+      const size_t answered_count = prober.get_answered_port_count(peer);
+      if (answered_count < kProbesPerPeer) {
+        // A peer that answers on no port may only have been stalled during the first round.
+        return answered_count == 0 && round > 0;
       }
-      return is_measured(peer) && prober.get_spread(peer) <= minimum;
+      spreads[peer] = std::max<protocol::Duration>(prober.get_spread(peer), kMinSpread);
+      return spreads[peer] == kMinSpread;
     });
   }
-  // A dead peer must not lengthen the hold, but one behind a firewall has unmeasured paths.
-  uneven_peers.merge(EchoProber(host_address).probe_peers(silent_peers, kReplyTimeout));
-  std::chrono::microseconds spread = minimum;
-  for (const uint32_t peer : uneven_peers) {
-    spread =
-        std::max(spread, std::chrono::ceil<std::chrono::microseconds>(prober.get_spread(peer)));
+  return spreads;
+}
+
+}  // namespace
+
+std::map<uint32_t, protocol::PeerPaths> measure_peer_paths(
+    uint32_t host_address, const std::set<uint32_t>& peers,
+    std::optional<protocol::Duration> known_spread) {
+  const auto spreads = measure_spreads(host_address, known_spread ? std::set<uint32_t>() : peers);
+  std::map<uint32_t, protocol::PeerPaths> paths;
+  std::set<uint32_t> measured_peers;
+  std::vector<std::string> unmeasured_peers;
+  for (const uint32_t peer : peers) {
+    paths[peer].spread = spreads.contains(peer) ? spreads.at(peer) : known_spread;
+    if (paths[peer].spread) {
+      measured_peers.insert(peer);
+    } else {
+      unmeasured_peers.push_back(common::format_ipv4(peer));
+    }
   }
-  if (const auto count = std::ranges::count_if(uneven_peers, std::not_fn(is_measured))) {
+  for (const uint32_t peer :
+       io::EchoProber(host_address).probe_peers(measured_peers, kReplyTimeout)) {
+    paths[peer].answers_echo = true;
+  }
+  if (!unmeasured_peers.empty()) {
+    constexpr size_t kMaxNamedCount = 8;
     spdlog::warn(
-        "paths to {} of {} peers drop TCP probes; assuming a delay spread of {} ms to 2 s, which "
-        "--path-delay-spread-us replaces",
-        count, peers.size(), kUnmeasuredSpread.count());
-    return {std::max<std::chrono::microseconds>(spread, kUnmeasuredSpread), true};
+        "{} of {} peers, such as {}, leave TCP probes to port {} unanswered; the frames for them "
+        "wait up to 2 s, which --path-delay-spread-us replaces",
+        unmeasured_peers.size(), peers.size(),
+        fmt::join(
+            std::span(unmeasured_peers).first(std::min(unmeasured_peers.size(), kMaxNamedCount)),
+            ", "),
+        bridge::kVxlanUdpPort);
   }
-  return {spread};
+  return paths;
 }
 
 }  // namespace overlay::adopt

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "adopt/echo_prober.h"
 #include "bridge/adoption_record.h"
+#include "io/probe/echo_prober.h"
 
 namespace overlay::adopt {
 namespace {
@@ -40,7 +40,7 @@ std::vector<std::string> list_uplink_problems(const HostView& view, std::span<co
       problems.push_back(fmt::format("uplink {} is not an Ethernet device", link.name));
     }
   }
-  EchoProber prober(view.address);
+  io::EchoProber prober(view.address);
   prober.probe_peers(view.list_peers(), kEchoTimeout);
   for (const int ifindex : prober.get_arrival_ifindexes()) {
     const Link* device = bridge::find_link(links, ifindex);

@@ -3,7 +3,7 @@ find_program(BPF_COMPILER clang REQUIRED)
 set(host_includes ${CMAKE_CXX_IMPLICIT_INCLUDE_DIRECTORIES})
 list(FILTER host_includes EXCLUDE REGEX "/lib/(gcc|llvm[^/]*|clang)/")
 list(TRANSFORM host_includes PREPEND -idirafter)
-foreach(name IN ITEMS socket_redirect steering)
+foreach(name IN ITEMS owner_change socket_redirect steering)
   set(object ${CMAKE_CURRENT_BINARY_DIR}/${name}.bpf.o)
   add_custom_command(OUTPUT ${object} DEPENDS ${name}.bpf.cc DEPFILE ${object}.d
     VERBATIM COMMAND ${BPF_COMPILER} -std=c++20 -target bpf -mcpu=v3 -O2 -g -Wall -Werror
@@ -18,6 +18,6 @@ add_library(overlay_bridge STATIC
   bpf_object.cc socket_redirect.cc
   adoption_record.cc bpf_map.cc device_identity.cc guest_directory.cc netlink.cc port_binder.cc
   port_identity.cc residency.cc steering.cc vxlan_network.cc tap_marks.cc tc_hook.cc tunnel_settings.cc
-  gate.cc hold_device.cc new_port_hold.cc port_queues.cc)
+  clsact_qdisc.cc destinations.cc hold_device.cc owner_change.cc packet_hold.cc new_port_hold.cc port_queues.cc)
 target_link_libraries(overlay_bridge PUBLIC
   overlay_io overlay_schema absl::strings nlohmann_json::nlohmann_json PkgConfig::xxhash)

@@ -7,7 +7,7 @@
 //   guest -> bridge -> local guest, if the tag rules allow it
 //   guest -> bridge -> the port of a guest that moves, egress -> the sender's relay -> overlayd
 //
-// While the gate is closed, VXLAN devices and uplinks divert tenant traffic to the hold queue.
+// During an owner change, VXLAN devices and uplinks divert tenant traffic to a hold device.
 #include "bridge/classifier/guest_port.h"
 #include "bridge/classifier/holds.h"
 #include "bridge/classifier/tunnel.h"

@@ -173,6 +173,7 @@ void Steering::remove_classifier(Netlink& netlink) {
     if (link.name != kSegmenterOutputName) {
       detach_program(link.ifindex, kIngressSite);
       detach_program(link.ifindex, kEgressSite);
+      detach_program(link.ifindex, kHandBackSite);
     }
   }
   if (const int ifindex = get_ifindex(kSegmenterInputName)) {
@@ -210,12 +211,6 @@ void Steering::attach_uplink(int ifindex) {
   slot->ifindex = ifindex;
   attach_device(ifindex,
                 {.role = kRoleUplink, .slot = static_cast<uint32_t>(&*slot - slots_.get())});
-}
-
-void Steering::attach_hold_queue(int ifindex) {
-  devices_.remove_entry(static_cast<int>(state_->hold_queue_ifindex));
-  attach_device(ifindex, {.role = kRoleHoldQueue});
-  state_->hold_queue_ifindex = ifindex;
 }
 
 void Steering::detach_device(int ifindex) {

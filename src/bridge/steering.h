@@ -45,13 +45,14 @@ class Steering {
   /// lacked a program.
   bool attach_device(int ifindex, const SteeringDevice& device);
   void attach_uplink(int ifindex);
-  void attach_hold_queue(int ifindex);
   /// The device may have been deleted.
   void detach_device(int ifindex);
   /// For a device that is about to be deleted.
   void forget_device(int ifindex) { devices_.remove_entry(ifindex); }
   std::map<int, SteeringDevice> list_devices() const { return devices_.list_entries(); }
 
+  int get_ingress_program() const { return ingress_program_.get(); }
+  int get_egress_program() const { return egress_program_.get(); }
   /// Memory shared with the classifier.
   SteeringState& get_state() const { return *state_; }
   std::span<SteeringSlot> get_slots() const { return {slots_.get(), kSlotCount}; }
@@ -78,7 +79,6 @@ class Steering {
   }
   /// The frames that a VXLAN device has decapsulated in place of overlayd, and that were dropped.
   uint64_t get_kernel_frame_count() const;
-  int get_ingress_program() const { return ingress_program_.get(); }
   SteeringOwner get_owner() const;
   void set_owner(SteeringOwner owner);
 

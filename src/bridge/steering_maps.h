@@ -27,7 +27,7 @@ inline constexpr uint64_t kGateIncrement = 2;
 /// its way to a hold queue, which can get it as any number of segments.
 inline constexpr uint64_t kGateBacklogIncrement = uint64_t{1} << 40;
 
-/// skb->mark of a packet that nftables forwards to the segmenter. See adopt/clsact_qdiscs.h.
+/// skb->mark of a packet that nftables forwards to the segmenter. See clsact_qdisc.h.
 inline constexpr uint32_t kTransmitHoldMark = 0x4f564c54;
 
 /// The forwarder that gets the host's tunnel traffic.
@@ -207,15 +207,11 @@ enum SteeringCounter : uint32_t { kSpoofedSource, kDeniedByRules, kNoPort, kStee
 struct SteeringState {
   uint32_t version;
   SteeringOwner owner;
-  /// kGateClosed, plus the two counts of packets. One word, so that a compare-and-swap opens the
-  /// gate only if no packet was held since the last one was released.
+  /// Holds the received packets of an owner change, or those for a device that gets its qdisc. It
+  /// has kGateClosed and the two counts of packets in one word, so that a compare-and-swap opens it
+  /// only if no packet was held since the last one was released.
   uint64_t gate;
-  /// CLOCK_MONOTONIC time after which a closed gate passes packets: its process has died.
-  uint64_t gate_deadline_ns;
-  /// For the processes that share the gate. The classifier does not use these three.
-  uint64_t released_count;
-  uint64_t close_time_ns;
-  uint64_t open_time_ns;
+  uint64_t unused_words[4];
   /// Packets of managed peers that are in the segmenter, and when a merged one last entered it.
   int64_t segmenter_packet_count;
   uint64_t merged_packet_time_ns;
@@ -224,7 +220,7 @@ struct SteeringState {
   uint32_t generation;
   /// See wire/arrival_epoch.h.
   uint32_t peer_change_count;
-  uint32_t hold_queue_ifindex;
+  uint32_t unused_ifindex;
   uint32_t segmenter_ifindex;
   wire::Ipv4Address host_address;
   /// The UDP port on which overlayd receives VXLAN.

@@ -8,6 +8,7 @@
 #include <array>
 #include <span>
 
+#include "bridge/bpf_object.h"
 #include "bridge/netlink.h"
 #include "common/system_error.h"
 
@@ -89,6 +90,7 @@ FileDescriptor find_program_on_any_device(const ProgramSite& site) {
 }
 
 std::optional<std::string> find_obsolete_classifier() {
+  redirect_libbpf_log();
   if (!find_program_on_any_device({"overlay_steer", false, 0x4f56})) {
     return std::nullopt;
   }

@@ -14,7 +14,7 @@ enum class HookType : uint8_t {
   /// Needs Linux 6.6.
   kTcx,
   /// For older kernels only. Linux deactivates a device while it adds the qdisc, which drops the
-  /// packets sent meanwhile (adopt/clsact_qdiscs.h).
+  /// packets sent meanwhile (clsact_qdisc.h).
   kClsact,
 };
 
@@ -28,6 +28,8 @@ struct ProgramSite {
 
 inline constexpr ProgramSite kIngressSite = {"overlay_ingress", false, 0x4f57};
 inline constexpr ProgramSite kEgressSite = {"overlay_egress", true, 0x4f57};
+/// See owner_change.bpf.cc.
+inline constexpr ProgramSite kHandBackSite = {"overlay_copies", true, 0x4f58};
 
 /// Returns the program on either hook type of the device, or an invalid descriptor.
 common::FileDescriptor find_program(int ifindex, const ProgramSite& site);

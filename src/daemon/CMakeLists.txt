@@ -12,7 +12,7 @@ add_library(overlay_daemon STATIC
   data_plane.cc device_keeper.cc event_loop.cc event_queue.cc event_stream.cc handover.cc handover_source.cc
   handover_target.cc heap_reserve.cc leaving_guests.cc link_watch.cc
   legacy_runtime_files.cc realtime_priority.cc record_file.cc
-  metrics_server.cc guest_processes.cc port_sockets.cc port_table.cc service_user.cc signals.cc start_gate.cc state_file.cc status_report.cc
+  metrics_server.cc owner_change_server.cc guest_processes.cc port_sockets.cc port_table.cc service_user.cc signals.cc start_gate.cc state_file.cc status_report.cc
   port_capture.cc provisional_tables.cc reachability_check.cc task_queue.cc start_check_runner.cc
   released_names.cc shared_address_monitor.cc socket_guest_files.cc
   tap_devices.cc unmanaged_host_gate.cc worker.cc)

@@ -58,15 +58,8 @@ void AdminServer::read_request(int socket) {
   const AdminConnection connection = clients_.at(socket).channel;
   admin::Request request;
   try {
-    DescriptorList descriptors = clients_.at(socket).channel->receive_message(request, {});
-    if (request.has_hold_queue_descriptor()) {
-      clients_.at(socket).hold_queue = descriptors.take(request.hold_queue_descriptor());
-      return;
-    }
+    clients_.at(socket).channel->receive_message(request, {});
   } catch (const std::runtime_error&) {
-    if (common::FileDescriptor hold_queue = std::move(clients_.at(socket).hold_queue)) {
-      callbacks_.on_hold_queue_abandoned(std::move(hold_queue));
-    }
     clients_.erase(socket);
     callbacks_.on_connection_closed();
     return;

@@ -24,8 +24,6 @@ class AdminServer {
     /// An std::runtime_error other than ExitError becomes the response.
     std::function<void(const admin::Request&, const AdminConnection&)> on_request;
     Task on_connection_closed;
-    /// Gets the descriptor of a `hold_queue_descriptor` request, once its connection has closed.
-    std::function<void(common::FileDescriptor)> on_hold_queue_abandoned;
   };
 
   /// `listener` is non-blocking, and must outlive the server.
@@ -35,7 +33,6 @@ class AdminServer {
   struct Client {
     std::shared_ptr<AdminChannel> channel;
     io::Poller::Watch watch;
-    common::FileDescriptor hold_queue = {};
   };
 
   void accept_clients();

@@ -7,7 +7,6 @@
 #include <csignal>
 #include <fstream>
 
-#include "bridge/gate.h"
 #include "common/unix_socket.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
@@ -37,7 +36,6 @@ constexpr protocol::Duration kTrimDelay = 2s;
 /// Once a save has taken this long, state-copy follows the changes without it.
 constexpr protocol::Duration kSlowSaveDuration = 250ms;
 constexpr protocol::Duration kSaveTimeout = 5s;
-constexpr protocol::Duration kFlushTimeout = 6s;
 /// Only queued frames make the heap larger than this.
 constexpr size_t kMaxBusyTrimBytes = size_t{48} << 20;
 
@@ -83,9 +81,9 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
                      .on_connection_closed =
                          [this] {
                            handover_.on_connection_closed();
+                           owner_changes_.on_connection_closed();
                            captures_.end_closed_captures(host_.data_plane.get());
-                         },
-                     .on_hold_queue_abandoned = bridge::Gate::release_abandoned_queue}),
+                         }}),
       commands_(loop_, host_,
                 [this](schema::CommandResult result) {
                   schema::HostMessage message;
@@ -699,13 +697,21 @@ void Daemon::handle_admin_request(const admin::Request& request,
   admin::Response response;
   switch (request.kind_case()) {
     case admin::Request::kPrepare:
+      if (owner_changes_.is_active()) {
+        return send_error(connection, "an owner change is in progress", /*is_retryable=*/true);
+      }
       return handover_.handle_prepare(request.prepare(), connection);
     case admin::Request::kCopyQueues:
       return handover_.handle_copy_queues(connection);
     case admin::Request::kFreeze:
       return handover_.handle_freeze(request.freeze(), connection);
     case admin::Request::kFlush:
-      return start_flush(connection);
+      return owner_changes_.handle_flush(connection);
+    case admin::Request::kOwnerChange:
+      if (handover_.is_active() && !request.owner_change().has_wait()) {
+        return send_error(connection, "a handover is in progress", /*is_retryable=*/true);
+      }
+      return owner_changes_.handle_request(request.owner_change(), connection);
     case admin::Request::kEcho:
       return commands_.start_echoes(request.echo(), connection);
     case admin::Request::kGetStatus:
@@ -725,26 +731,10 @@ void Daemon::handle_admin_request(const admin::Request& request,
       reload_control_keys();
       break;
     case admin::Request::kComplete:
-    case admin::Request::kHoldQueueDescriptor:
     case admin::Request::KIND_NOT_SET:
       response.set_error("overlayd " OVERLAY_VERSION " did not expect this request");
   }
   send_response(connection, response);
-}
-
-void Daemon::start_flush(const AdminConnection& connection) {
-  if (!host_.data_plane) {
-    throw std::runtime_error("the host is not live yet");
-  }
-  const auto pending_count = std::make_shared<std::atomic<uint32_t>>(config_.uplink.worker_count);
-  const protocol::Time deadline = get_monotonic_time() + kFlushTimeout;
-  host_.data_plane->run_on_workers([&](Worker& worker) {
-    worker.start_flush(deadline, [this, pending_count, connection] {
-      if (--*pending_count == 0) {
-        loop_.post_task([connection] { send_response(connection, {}); });
-      }
-    });
-  });
 }
 
 void Daemon::reload_control_keys() {

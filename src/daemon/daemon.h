@@ -11,6 +11,7 @@
 #include "daemon/handover_source.h"
 #include "daemon/link_watch.h"
 #include "daemon/metrics_server.h"
+#include "daemon/owner_change_server.h"
 #include "daemon/port_capture.h"
 #include "daemon/provisional_tables.h"
 #include "daemon/start_check_runner.h"
@@ -69,7 +70,6 @@ class Daemon {
   void collect_notifications();
   void queue_events(const WorkerNotifications::Batch& batch);
   void handle_admin_request(const admin::Request& request, const AdminConnection& connection);
-  void start_flush(const AdminConnection& connection);
   void reload_control_keys();
   /// Keeps the present keys if the file is invalid.
   void try_reload_control_keys();
@@ -99,6 +99,7 @@ class Daemon {
   StartGate gate_{*host_.record};
   HandoverSource handover_;
   AdoptedPorts adopted_ports_;
+  OwnerChangeServer owner_changes_{config_, loop_, host_};
   PortCaptures captures_;
   AdminServer admin_server_;
   CommandRunner commands_;

@@ -26,6 +26,9 @@ constexpr int kIdleIntervalCount = 8;
 /// This many batches cover the largest ring, so a guest that never pauses cannot delay a flush.
 constexpr uint32_t kFlushPollCount = 32768 / datapath::kBatchSize;
 constexpr Duration kFlushCheckInterval = 100us;
+/// Exceeds the wait of a received frame for the witnesses. A frame that waits longer lacks a port
+/// or a move's new host, and must not delay the packets behind a flush.
+constexpr Duration kFlushDeliveryTimeout = 500ms;
 /// While ports wait for a full link: how often to check whether it has stalled.
 constexpr Duration kStallCheckInterval = 1ms;
 /// Under overload: how long the uplink is read between two rounds of ports.
@@ -423,8 +426,8 @@ void Worker::update_guest_state(datapath::VmKey vm) {
   }
 }
 
-void Worker::start_flush(protocol::Time deadline, Task on_flushed) {
-  flushes_.push_back({deadline, uplink_->mark_backlog(), std::move(on_flushed)});
+void Worker::start_flush(FlushRequest request) {
+  flushes_.push_back({std::move(request), uplink_->mark_backlog()});
   for (auto& [vm, slot] : ports_) {
     if (slot.is_owner) {
       slot.flush_polls_left = kFlushPollCount;
@@ -433,23 +436,40 @@ void Worker::start_flush(protocol::Time deadline, Task on_flushed) {
   }
 }
 
+bool Worker::advance_flush(Flush& flush) {
+  FlushRequest& request = flush.request;
+  const bool has_waiting_frames = engine_.has_frames_outside_backlogs();
+  if (flush.received_at == protocol::kNever && uplink_->is_backlog_read(flush.backlog_token)) {
+    flush.received_at = round_time_;
+  }
+  if (request.on_received_packets_delivered && flush.received_at != protocol::kNever &&
+      (!has_waiting_frames || round_time_ > flush.received_at + kFlushDeliveryTimeout)) {
+    std::exchange(request.on_received_packets_delivered, nullptr)();
+  }
+  flush.are_ports_read |=
+      !has_waiting_frames && std::ranges::none_of(polled_ports_, &PortSlot::flush_polls_left);
+  if (flush.are_ports_read && !uplink_->is_congested()) {
+    std::erase_if(request.peers, [&](wire::Ipv4Address peer) {
+      if (!flush.sent_times.contains(peer) && engine_.has_held_frames(peer)) {
+        return false;
+      }
+      const std::optional<protocol::Time> last_sent =
+          engine_.advance_flush(peer, flush.sent_times.try_emplace(peer, now()).first->second);
+      if (last_sent) {
+        request.on_peer_flushed(peer, *last_sent);
+      }
+      return last_sent.has_value();
+    });
+  }
+  return !request.on_received_packets_delivered && request.peers.empty();
+}
+
 void Worker::finish_flushes() {
   poll_uplink();
-  const bool is_idle = !engine_.has_held_frames() && !uplink_->is_congested() &&
-                       std::ranges::none_of(polled_ports_, &PortSlot::flush_polls_left);
-  for (Flush& flush : flushes_) {
-    if (is_idle && uplink_->is_backlog_read(flush.backlog_token)) {
-      flush.sent_at = std::min(flush.sent_at, now());
-    }
+  for (auto flush = flushes_.begin(); flush != flushes_.end();) {
+    flush = advance_flush(*flush) || round_time_ >= flush->request.deadline ? flushes_.erase(flush)
+                                                                            : flush + 1;
   }
-  std::erase_if(flushes_, [&](const Flush& flush) {
-    const bool is_flushed =
-        flush.sent_at != protocol::kNever && engine_.advance_flush(flush.sent_at);
-    if (is_flushed) {
-      flush.on_flushed();
-    }
-    return is_flushed || round_time_ >= flush.deadline;
-  });
 }
 
 VmCounterMap Worker::get_vm_counters() const {

@@ -28,6 +28,15 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
  public:
   using Group = std::vector<std::unique_ptr<Worker>>;
 
+  struct FlushRequest {
+    /// No callback is called later.
+    protocol::Time deadline;
+    std::set<wire::Ipv4Address> peers;
+    Task on_received_packets_delivered;
+    /// Called for each of `peers` with the result of Engine::advance_flush().
+    std::function<void(wire::Ipv4Address, protocol::Time)> on_peer_flushed;
+  };
+
   /// Starts the thread, which only runs tasks until start_forwarding(). `group` holds every worker
   /// of the process, by index.
   Worker(const Config& config, datapath::EngineConfig engine_config,
@@ -63,9 +72,8 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   /// See Engine::read_backlog().
   bool read_backlog();
 
-  /// Calls `on_flushed` once the input that is pending now has been forwarded and the managed
-  /// peers have acknowledged it, unless that takes until `deadline`.
-  void start_flush(protocol::Time deadline, Task on_flushed);
+  /// Reports when the input that is pending now has been forwarded.
+  void start_flush(FlushRequest request);
   void add_counters(CounterMap& counters) const;
   /// This worker's part of every port's counters.
   VmCounterMap get_vm_counters() const;
@@ -91,11 +99,14 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   };
 
   struct Flush {
-    protocol::Time deadline;
+    FlushRequest request;
     uint64_t backlog_token;
-    Task on_flushed;
-    /// When the last of the input had been sent.
-    protocol::Time sent_at = protocol::kNever;
+    /// When the uplink's backlog had been read.
+    protocol::Time received_at = protocol::kNever;
+    /// Each frame from the ports has been sent, or is in its peer's backlog.
+    bool are_ports_read = false;
+    /// When each peer's backlog was first empty after that.
+    std::map<wire::Ipv4Address, protocol::Time> sent_times = {};
   };
 
   protocol::Time now() override;
@@ -126,6 +137,8 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   void start_port(PortSlot& slot);
   void publish_guest_states();
   void update_guest_state(datapath::VmKey vm);
+  /// Returns true once every callback has been called.
+  bool advance_flush(Flush& flush);
   void finish_flushes();
 
   const uint32_t index_;

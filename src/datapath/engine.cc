@@ -206,22 +206,31 @@ void Engine::set_release_schedule(std::shared_ptr<const ReleaseSchedule> schedul
   implementation_->complete_operation();
 }
 
-bool Engine::advance_flush(Time time) {
+bool Engine::has_held_frames(wire::Ipv4Address address) const {
+  const Peer* peer = implementation_->pipeline.tables.find_peer(address);
+  return peer != nullptr && peer->has_held_frames();
+}
+
+bool Engine::has_frames_outside_backlogs() const {
+  const Pipeline& pipeline = implementation_->pipeline;
+  return pipeline.context.hold_pool.has_ungrouped_frames() || pipeline.ports.has_queued_frames();
+}
+
+std::optional<Time> Engine::advance_flush(wire::Ipv4Address address, Time time) {
   Pipeline& pipeline = implementation_->begin_operation();
   if (Context& context = pipeline.context; context.is_unmanaged) {
     // The owner changes right after this flush, and the receipts lack what the kernel delivers.
     context.kernel_may_receive_at = std::min(context.kernel_may_receive_at, context.now);
   }
-  bool is_flushed = true;
-  for (const auto& [address, peer] : pipeline.tables.get_peers()) {
-    // A peer that has been dead for long must not block the flush.
-    if (time - peer->get_session().get_last_sent() < kMaxHoldTime) {
-      Flush flush = {.requested_at = time, .sent_at = time};
-      is_flushed &= peer->advance_flush(flush);
-    }
-  }
+  Peer* peer = pipeline.tables.find_peer(address);
+  const Time last_sent =
+      peer != nullptr ? peer->get_session().get_last_sent() : protocol::kDistantPast;
+  Flush flush = {.requested_at = time, .sent_at = time};
+  // A peer that has been dead for long must not block the flush.
+  const bool is_flushed =
+      peer == nullptr || time - last_sent >= kMaxHoldTime || peer->advance_flush(flush);
   implementation_->complete_operation();
-  return is_flushed;
+  return is_flushed ? std::optional(last_sent) : std::nullopt;
 }
 
 void Engine::set_control_keys(std::vector<ControlKey> keys) {

@@ -121,9 +121,14 @@ class Engine {
   bool is_hand_back_pending() const;
   /// True while any frame waits for a lease, a drain, a probe or a guest.
   bool has_held_frames() const;
-  /// True once the managed peers have acknowledged the recent frames that were sent up to `time`.
-  /// Call repeatedly, with a time at which no frame was held.
-  bool advance_flush(protocol::Time time);
+  /// True while a frame is in the backlog of the peer `address`.
+  bool has_held_frames(wire::Ipv4Address address) const;
+  /// True while a frame waits elsewhere, such as for a guest or a move.
+  bool has_frames_outside_backlogs() const;
+  /// Returns when the last frame was sent to the peer `address`, once it has acknowledged the
+  /// recent ones up to `time` or is unmanaged. Call repeatedly, with a time at which its backlog
+  /// was empty.
+  std::optional<protocol::Time> advance_flush(wire::Ipv4Address address, protocol::Time time);
   /// Delays the frames for other hosts. A null `schedule` ends that.
   void set_release_schedule(std::shared_ptr<const ReleaseSchedule> schedule);
   /// For the ports that this worker polls.

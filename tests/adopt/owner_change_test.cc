@@ -1,6 +1,6 @@
 // The classifier and the gate on a real bridge. The test holds the descriptors of the guest, of the
 // underlay and of overlayd, and reads afterwards which owner got each numbered packet.
-#include "adopt/owner_change.h"
+#include "bridge/owner_change.h"
 
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
@@ -10,13 +10,11 @@
 #include <sys/uio.h>
 
 #include <atomic>
-#include <csignal>
-#include <fstream>
+#include <future>
 #include <numeric>
 #include <thread>
 
 #include "adopt/adoption.h"
-#include "adopt/clsact_qdiscs.h"
 #include "bridge/device_identity.h"
 #include "bridge/hold_device.h"
 #include "bridge/port_binder.h"
@@ -38,6 +36,9 @@ using Sequences = std::vector<uint32_t>;
 
 constexpr uint32_t kHostAddress = 0xC0000201;
 constexpr uint32_t kPeerAddress = 0xC0000202;
+constexpr uint32_t kOtherPeerAddress = 0xC0000203;
+constexpr uint64_t kOtherRemoteMac = 0x02000000000C;
+constexpr size_t kCapacityBytes = size_t{256} << 20;
 constexpr uint64_t kUplinkMac = 0x020000000099;
 constexpr uint64_t kGuestMac = 0x02000000000A;
 constexpr uint64_t kRemoteMac = 0x02000000000B;
@@ -106,6 +107,43 @@ Sequences read_sequences(const FileDescriptor& source) {
   return sequences;
 }
 
+const PeersByNetwork kNetworks = {
+    {7, {.hosts_by_mac = {{kRemoteMac, {kPeerAddress}}, {kOtherRemoteMac, {kOtherPeerAddress}}}}}};
+
+/// Stands in for overlayd's part in an owner change.
+class RunningChange {
+ public:
+  explicit RunningChange(size_t capacity_bytes = kCapacityBytes)
+      : change_(Steering::find_classifier().value(), kNetworks, capacity_bytes) {}
+
+  /// Returns the error, once the owner has changed. The paths to `unmeasured_peer` have no spread.
+  std::string start_change(SteeringOwner new_owner, uint32_t unmeasured_peer = 0) {
+    OwnerChange::Plan plan = {.new_owner = new_owner};
+    for (const uint32_t peer : {kPeerAddress, kOtherPeerAddress}) {
+      plan.peers[peer].spread = 2ms;
+    }
+    plan.peers.erase(unmeasured_peer);
+    change_.start(plan, {.start_flush =
+                             [this](const PeerSet&) {
+                               flush_->report_received_packets();
+                               return flush_;
+                             },
+                         .on_owner_changed = [this](const auto& error) { error_.set_value(error); },
+                         .on_finished = [this](const auto& result) { result_.set_value(result); }});
+    return error_.get_future().get();
+  }
+
+  void report_flush(uint32_t peer) { flush_->report_peer(peer, std::chrono::steady_clock::now()); }
+  OwnerChange::Result wait_for_result() { return result_.get_future().get(); }
+  OwnerChange& get_change() { return change_; }
+
+ private:
+  std::shared_ptr<FlushProgress> flush_ = std::make_shared<FlushProgress>(1);
+  std::promise<std::string> error_;
+  std::promise<OwnerChange::Result> result_;
+  OwnerChange change_;
+};
+
 class OwnerChangeTest : public PrivateNetworkTest, public ::testing::WithParamInterface<HookType> {
  protected:
   void SetUp() override {
@@ -134,15 +172,48 @@ class OwnerChangeTest : public PrivateNetworkTest, public ::testing::WithParamIn
                 IsEmpty());
   }
 
-  /// `flush` is the flush during the hold.
-  OwnerChangeResult run_change(SteeringOwner new_owner, std::function<bool()> flush) {
-    return change_owner(netlink_, steering_,
-                        {.new_owner = new_owner,
-                         .host_address = kHostAddress,
-                         .path_delay_spread = 2ms,
-                         .flush_old_owner = [&](auto) {
-                           return (steering_.get_state().gate & kGateClosed) == 0 || flush();
-                         }});
+  static void run_change(SteeringOwner new_owner) {
+    RunningChange change;
+    ASSERT_EQ(change.start_change(new_owner), "");
+    change.report_flush(kPeerAddress);
+    change.report_flush(kOtherPeerAddress);
+    change.wait_for_result();
+  }
+
+  void add_other_peer() {
+    run_shell(R"(
+      ip neighbour add 192.0.2.3 lladdr 02:00:00:00:00:97 dev uplink
+      bridge fdb append 00:00:00:00:00:00 dev vx7 dst 192.0.2.3
+      bridge fdb add 02:00:00:00:00:0b dev vx7 dst 192.0.2.2
+      bridge fdb add 02:00:00:00:00:0c dev vx7 dst 192.0.2.3)");
+  }
+
+  void send_guest_frame(uint64_t destination, uint32_t sequence) {
+    write_frame(guest_, make_payload(sequence).add_ethernet(destination, kGuestMac).build());
+  }
+
+  /// Waits until the uplink has sent `count` numbered packets, and returns them by peer.
+  std::map<uint32_t, Sequences> wait_for_uplink_packets(size_t count) {
+    std::map<uint32_t, Sequences> sequences;
+    for (const auto deadline = std::chrono::steady_clock::now() + 10s;
+         count != 0 && std::chrono::steady_clock::now() < deadline; std::this_thread::yield()) {
+      for (const Buffer& packet : read_packets(uplink_)) {
+        const uint8_t* trailer = packet.data() + packet.size() - 8;
+        if (wire::load_big_endian<uint32_t>(trailer) == kMarker) {
+          sequences[wire::load_big_endian<uint32_t>(&packet[sizeof(OffloadHeader) + 30])].push_back(
+              wire::load_big_endian<uint32_t>(trailer + 4));
+          count -= count != 0;
+        }
+      }
+    }
+    return sequences;
+  }
+
+  /// Holds the received packets.
+  std::unique_ptr<PacketHold> close_host_gate() {
+    auto hold = std::make_unique<PacketHold>(netlink_, steering_, destinations_, kCapacityBytes);
+    hold->close_gate(kHostGateIndex);
+    return hold;
   }
 
   /// Runs `action` while numbered packets flow in both directions, and returns their sequence.
@@ -170,15 +241,6 @@ class OwnerChangeTest : public PrivateNetworkTest, public ::testing::WithParamIn
     return sequences;
   }
 
-  /// Returns the hold queue of a closed gate whose object no longer exists.
-  FileDescriptor abandon_gate_with_packet(uint32_t sequence) {
-    Gate gate(netlink_, steering_);
-    gate.close_gate();
-    gate.extend_deadline(60s);
-    write_frame(uplink_, make_vxlan_packet(sequence));
-    return common::duplicate_descriptor(gate.get_descriptor());
-  }
-
   static void expect_split(const Sequences& expected, const FileDescriptor& old_owner,
                            const FileDescriptor& new_owner) {
     Sequences actual = read_sequences(old_owner);
@@ -195,11 +257,12 @@ class OwnerChangeTest : public PrivateNetworkTest, public ::testing::WithParamIn
   FileDescriptor socket_{socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
   Steering steering_ = Steering::install_classifier(
       netlink_, {GetParam(), kHostAddress, kReceivePort, kOwnerKernel});
+  Destinations destinations_{steering_};
   std::optional<SocketRedirect> redirect_;
 };
 
 TEST_P(OwnerChangeTest, TakeOverSplitsEachDirectionAtOnePacket) {
-  const Sequences sent = run_under_traffic([&] { run_change(kOwnerDaemon, [] { return true; }); });
+  const Sequences sent = run_under_traffic([&] { run_change(kOwnerDaemon); });
   expect_split(sent, uplink_, relay_);
   expect_split(sent, guest_, socket_);
 }
@@ -218,18 +281,14 @@ TEST_P(OwnerChangeTest, WorkersKeepTheOrderOfAPeerThatChangesItsOwnerWhileTheyAr
   Sequences sent(5 * size_t{kPacketsPerOwner});
   std::iota(sent.begin(), sent.end(), 0);
   for (const bool is_held : {false, true}) {
-    Gate gate(netlink_, steering_);
-    if (is_held) {
-      gate.close_gate();
-      gate.extend_deadline(60s);
-    }
+    std::unique_ptr<PacketHold> hold = is_held ? close_host_gate() : nullptr;
     for (const uint32_t sequence : sent) {
       const bool is_from_kernel = sequence / kPacketsPerOwner % 2 == 0;
       write_frame(uplink_,
                   make_vxlan_packet(sequence, {0, 0, 7},
                                     is_from_kernel ? kKernelSourcePort : wire::kFirstLanePort));
     }
-    gate.release_packets();
+    hold.reset();
     Sequences received;
     for (size_t poll_count = 0; poll_count < sent.size(); ++poll_count) {
       io::Uplink& uplink = *uplinks[poll_count % uplinks.size()];
@@ -243,42 +302,28 @@ TEST_P(OwnerChangeTest, WorkersKeepTheOrderOfAPeerThatChangesItsOwnerWhileTheyAr
   }
 }
 
-TEST_P(OwnerChangeTest, PeerThatAnswersOnlyOutsideTheHoldCancelsTheChangeUnlessItIsForced) {
-  run_shell("ip link set lo up");
-  OwnerChange change = {.new_owner = kOwnerDaemon,
-                        .host_address = kHostAddress,
-                        .peers = {kHostAddress},
-                        .flush_old_owner = [&](auto) {
-                          std::ofstream("/proc/sys/net/ipv4/icmp_echo_ignore_all")
-                              << (steering_.get_state().gate & kGateClosed);
-                          return true;
-                        }};
-  EXPECT_THROW(change_owner(netlink_, steering_, change), std::runtime_error);
-  change.is_forced = true;
-  EXPECT_NO_THROW(change_owner(netlink_, steering_, change));
-}
-
 TEST_P(OwnerChangeTest, FramesThatLeaveAShaperDuringTheHoldAreHeld) {
+  steering_.set_owner(kOwnerDaemon);
   run_shell(R"(
     ip link add shaper up type ifb
     tc qdisc add dev shaper root tbf rate 100kbit burst 100 limit 100000
     tc qdisc replace dev guest clsact
     tc filter add dev guest ingress pref 9 u32 match u8 0 0 action mirred egress redirect dev shaper)");
+  RunningChange change;
   Sequences sent(50);
   std::iota(sent.begin(), sent.end(), 0);
   for (const uint32_t sequence : sent) {
     write_frame(guest_, make_payload(sequence).add_ethernet(kRemoteMac, kGuestMac).build());
   }
-  Gate gate(netlink_, steering_);
-  gate.close_gate();
-  gate.extend_deadline(60s);
-  std::this_thread::sleep_for(1ms);
-  Sequences received = read_sequences(uplink_);
+  ASSERT_EQ(change.start_change(kOwnerKernel), "");
+  Sequences received = read_sequences(relay_);
   run_shell("until tc -s qdisc show dev shaper | grep -q 'backlog 0b'; do sleep 0.05; done");
+  EXPECT_THAT(read_sequences(relay_), IsEmpty());
   EXPECT_THAT(read_sequences(uplink_), IsEmpty());
-  steering_.set_owner(kOwnerDaemon);
-  gate.release_packets();
-  std::ranges::copy(read_sequences(relay_), std::back_inserter(received));
+  change.report_flush(kPeerAddress);
+  change.report_flush(kOtherPeerAddress);
+  EXPECT_GT(change.wait_for_result().held_count, 0);
+  std::ranges::copy(read_sequences(uplink_), std::back_inserter(received));
   EXPECT_EQ(received, sent);
 }
 
@@ -328,135 +373,94 @@ TEST_P(OwnerChangeTest, FurtherAddressHasAStaticEntryOnlyWhileOneVmOfAnAdoptedHo
 
 TEST_P(OwnerChangeTest, HandBackSplitsEachDirectionAtOnePacket) {
   steering_.set_owner(kOwnerDaemon);
-  const Sequences sent = run_under_traffic([&] { run_change(kOwnerKernel, [] { return true; }); });
+  const Sequences sent = run_under_traffic([&] { run_change(kOwnerKernel); });
   expect_split(sent, relay_, uplink_);
   expect_split(sent, socket_, guest_);
 }
 
-TEST_P(OwnerChangeTest, ChildKilledWithClosedGateLeavesEveryPacketToOldOwner) {
-  const auto kill_child = [] {
-    std::this_thread::sleep_for(20ms);
-    return raise(SIGKILL) == 0;
+TEST_P(OwnerChangeTest, HandBackHoldsOnlyTheFramesAndBroadcastCopiesForAnUnflushedPeer) {
+  add_other_peer();
+  steering_.set_owner(kOwnerDaemon);
+  RunningChange change;
+  ASSERT_EQ(change.start_change(kOwnerKernel), "");
+  const auto send_frames = [&](uint32_t sequence) {
+    for (const uint64_t destination : {kRemoteMac, kOtherRemoteMac, wire::kBroadcastMac}) {
+      send_guest_frame(destination, sequence++);
+    }
   };
-  const Sequences sent = run_under_traffic(
-      [&] { EXPECT_THROW(run_change(kOwnerDaemon, kill_child), std::runtime_error); });
+  send_frames(0);
+  EXPECT_THAT(read_sequences(uplink_), IsEmpty());
+  change.report_flush(kOtherPeerAddress);
+  send_frames(3);
+  using ByPeer = std::map<uint32_t, Sequences>;
+  EXPECT_EQ(wait_for_uplink_packets(4), (ByPeer{{kOtherPeerAddress, {1, 2, 4, 5}}}));
+  change.report_flush(kPeerAddress);
+  EXPECT_EQ(wait_for_uplink_packets(4), (ByPeer{{kPeerAddress, {0, 2, 3, 5}}}));
+}
+
+TEST_P(OwnerChangeTest, TakeOverDrainsAnUnmeasuredPeerForAPacketsLifetimeAndNoOtherPeer) {
+  RunningChange change;
+  const auto schedule = change.get_change().get_schedule();
+  const protocol::Time send_time = std::chrono::steady_clock::now();
+  send_guest_frame(wire::kBroadcastMac, 0);
+  ASSERT_EQ(change.start_change(kOwnerDaemon, /*unmeasured_peer=*/kPeerAddress), "");
+  const protocol::Time change_time = std::chrono::steady_clock::now();
+  change.wait_for_result();
+  EXPECT_GE(schedule->get_release_time(kPeerAddress, change_time), send_time + 2s);
+  EXPECT_LT(schedule->get_release_time(kOtherPeerAddress, change_time), send_time + 2s);
+}
+
+TEST_P(OwnerChangeTest, ChangeThatWouldFillTheHoldLeavesEveryPacketToOldOwner) {
+  const Sequences sent = run_under_traffic([&] {
+    RunningChange change(/*capacity_bytes=*/10'000);
+    EXPECT_THAT(change.start_change(kOwnerDaemon, /*unmeasured_peer=*/kPeerAddress),
+                ::testing::HasSubstr("the frames for 192.0.2.2 must wait 2000 ms"));
+  });
+  EXPECT_EQ(steering_.get_owner(), kOwnerKernel);
   EXPECT_EQ(read_sequences(uplink_), sent);
   EXPECT_EQ(read_sequences(guest_), sent);
-  EXPECT_THAT(read_sequences(relay_), IsEmpty());
 }
 
-TEST_P(OwnerChangeTest, NewOwnerThatHasExitedLeavesEveryPacketToOldOwner) {
-  const OwnerChange change = {.new_owner = kOwnerDaemon,
-                              .host_address = kHostAddress,
-                              .flush_old_owner = [](auto) { return true; },
-                              .is_new_owner_running = [] { return false; }};
-  const Sequences sent = run_under_traffic(
-      [&] { EXPECT_THROW(change_owner(netlink_, steering_, change), std::runtime_error); });
-  EXPECT_EQ(read_sequences(uplink_), sent);
-  EXPECT_THAT(read_sequences(relay_), IsEmpty());
-}
-
-TEST_P(OwnerChangeTest, FailedFlushLeavesEveryPacketToOldOwner) {
-  steering_.set_owner(kOwnerDaemon);
-  const Sequences sent = run_under_traffic(
-      [&] { EXPECT_THROW(run_change(kOwnerKernel, [] { return false; }), std::runtime_error); });
-  EXPECT_EQ(read_sequences(relay_), sent);
-  EXPECT_EQ(read_sequences(socket_), sent);
-}
-
-TEST_P(OwnerChangeTest, HoldForAnUnmeasuredPathEndsAtTheLengthOfAGuestsQueue) {
-  Sequences sent(1000);
-  std::iota(sent.begin(), sent.end(), 0);
-  const auto send_during_hold = [&](auto) {
-    if ((steering_.get_state().gate & kGateClosed) != 0) {
-      for (const uint32_t sequence : sent) {
-        write_frame(guest_, make_payload(sequence).add_ethernet(kRemoteMac, kGuestMac).build());
-      }
-    }
-    return true;
-  };
-  const OwnerChangeResult result = change_owner(netlink_, steering_,
-                                                {.new_owner = kOwnerDaemon,
-                                                 .host_address = kHostAddress,
-                                                 .has_unmeasured_path = true,
-                                                 .flush_old_owner = send_during_hold});
-  EXPECT_LT(result.hold_duration, 2s);
-  EXPECT_EQ(read_sequences(relay_), sent);
-}
-
-TEST_P(OwnerChangeTest, OwnerThatCannotFlushCausesNoHold) {
-  steering_.set_owner(kOwnerDaemon);
-  const OwnerChange change = {.host_address = kHostAddress,
-                              .flush_old_owner = [](auto) { return false; }};
-  EXPECT_THROW(change_owner(netlink_, steering_, change), std::runtime_error);
-  EXPECT_EQ(steering_.get_state().close_time_ns, 0);
+TEST_P(OwnerChangeTest, ChangeOfAClassifierThatIsBeingRemovedFails) {
+  steering_.get_state().is_being_removed = true;
+  EXPECT_NE(RunningChange().start_change(kOwnerDaemon), "");
+  EXPECT_EQ(steering_.get_owner(), kOwnerKernel);
 }
 
 // Receive packet steering cannot be stalled at will, so the test counts a packet as in a backlog.
 TEST_P(OwnerChangeTest, GateStaysClosedWhileAReleasedPacketIsInABacklog) {
-  Gate gate(netlink_, steering_);
-  gate.close_gate();
-  gate.extend_deadline(60s);
+  const auto hold = close_host_gate();
   write_frame(uplink_, make_vxlan_packet(1));
-  gate.release_packets();
+  hold->open_gate(kHostGateIndex);
   EXPECT_EQ(steering_.get_state().gate, 0);
 
-  gate.close_gate();
-  // This packet is not VXLAN, so the uplink's classifier does not subtract it again.
-  gate.inject_packet(kFirstUplinkSlot, kUplinkMac, make_payload(2).build());
-  EXPECT_EQ(steering_.get_state().gate, kGateClosed + kGateBacklogIncrement);
-  gate.release_packets();
-  EXPECT_GE(gate.get_hold_duration(), 200ms);
+  hold->close_gate(kHostGateIndex);
+  steering_.get_state().gate += kGateBacklogIncrement;
+  const auto start_time = std::chrono::steady_clock::now();
+  hold->open_gate(kHostGateIndex);
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 200ms);
   EXPECT_EQ(steering_.get_state().gate, 0);
 }
 
-TEST_P(OwnerChangeTest, AbandonedGateOpensAtItsDeadline) {
-  Gate(netlink_, steering_).close_gate();
-  std::this_thread::sleep_for(1100ms);
+TEST_P(OwnerChangeTest, ClosedGateOfAnEndedProcessPassesPackets) {
+  close_host_gate();
+  steering_.get_state().gate = kGateClosed;
   write_frame(uplink_, make_vxlan_packet(5));
   EXPECT_EQ(read_sequences(guest_), Sequences{5});
 }
 
-TEST_P(OwnerChangeTest, AbandonedQueueIsReleasedThroughACopyOfItsDescriptor) {
-  FileDescriptor hold_queue = abandon_gate_with_packet(1);
-  write_frame(uplink_, make_vxlan_packet(2));
-  EXPECT_THAT(read_sequences(guest_), IsEmpty());
-  Gate::release_abandoned_queue(std::move(hold_queue));
-  write_frame(uplink_, make_vxlan_packet(3));
-  EXPECT_EQ(read_sequences(guest_), (Sequences{1, 2, 3}));
-}
-
-TEST_P(OwnerChangeTest, AbandonedQueueIsNotReleasedBehindNewerPackets) {
-  FileDescriptor hold_queue = abandon_gate_with_packet(1);
-  steering_.get_state().gate_deadline_ns = 0;
-  write_frame(uplink_, make_vxlan_packet(2));
-  Gate::release_abandoned_queue(std::move(hold_queue));
-  EXPECT_EQ(read_sequences(guest_), Sequences{2});
-}
-
-TEST_P(OwnerChangeTest, AbandonedQueueDoesNotOpenTheGateOfALaterCommand) {
-  FileDescriptor first_queue = abandon_gate_with_packet(1);
-  const FileDescriptor second_queue = abandon_gate_with_packet(2);
-  Gate::release_abandoned_queue(std::move(first_queue));
-  write_frame(uplink_, make_vxlan_packet(3));
-  EXPECT_THAT(read_sequences(guest_), IsEmpty());
-}
-
 TEST_P(OwnerChangeTest, ClosedGateHoldsTenantPacketsAndPassesControlMessages) {
-  Gate gate(netlink_, steering_);
-  gate.close_gate();
-  gate.extend_deadline(60s);
+  const auto hold = close_host_gate();
   write_frame(uplink_, make_vxlan_packet(1));
   write_frame(uplink_, make_vxlan_packet(2, {0xFF, 0xFF, 0xFF}));
   EXPECT_EQ(read_sequences(socket_), Sequences{2});
   EXPECT_THAT(read_sequences(guest_), IsEmpty());
-  gate.release_packets();
+  hold->open_gate(kHostGateIndex);
   EXPECT_EQ(read_sequences(guest_), Sequences{1});
 }
 
 TEST_P(OwnerChangeTest, HeldOffloadPacketsAndVlanFramesEqualThoseThatPassDirectly) {
-  steering_.set_owner(kOwnerDaemon);
-  const auto exchange_frames = [&](Gate* gate) {
+  const auto exchange_frames = [&](const std::function<void()>& release_frames) {
     Buffer tcp_header(20);
     tcp_header[12] = 5 << 4;
     PacketBuilder tcp = PacketBuilder(10000).add_bytes(tcp_header).add_ipv4({.protocol = 6});
@@ -465,22 +469,28 @@ TEST_P(OwnerChangeTest, HeldOffloadPacketsAndVlanFramesEqualThoseThatPassDirectl
     write_frame(guest_, tcp.add_vlan(9).add_ethernet(kRemoteMac, kGuestMac).build(),
                 {1, 1, 58, 1000, 38, 16});
     write_frame(guest_, make_payload(1).add_vlan(9).add_ethernet(kRemoteMac, kGuestMac).build());
-    if (gate != nullptr) {
-      gate->release_packets();
+    release_frames();
+    constexpr size_t kInnerFrameOffset = sizeof(OffloadHeader) + 50;
+    std::vector<Buffer> frames;
+    for (const Buffer& packet : read_packets(uplink_)) {
+      if (packet.size() > kInnerFrameOffset + 6 &&
+          wire::load_mac(&packet[kInnerFrameOffset]) == kRemoteMac) {
+        frames.emplace_back(packet.begin() + kInnerFrameOffset, packet.end());
+      }
     }
-    std::vector<Buffer> packets = read_packets(relay_);
-    std::erase_if(packets, [](const Buffer& packet) {
-      return wire::load_mac(&packet[sizeof(OffloadHeader)]) != kRemoteMac;
-    });
-    return packets;
+    return frames;
   };
-  const std::vector<Buffer> expected = exchange_frames(nullptr);
+  const std::vector<Buffer> expected = exchange_frames([] {});
   EXPECT_EQ(expected.size(), 21);
-  Gate gate(netlink_, steering_);
-  gate.close_gate();
-  gate.extend_deadline(60s);
-  EXPECT_EQ(exchange_frames(&gate), expected);
-  EXPECT_GE(gate.get_released_count(), 3);
+  steering_.set_owner(kOwnerDaemon);
+  RunningChange change;
+  ASSERT_EQ(change.start_change(kOwnerKernel), "");
+  EXPECT_EQ(exchange_frames([&] {
+              change.report_flush(kPeerAddress);
+              change.report_flush(kOtherPeerAddress);
+              EXPECT_GE(change.wait_for_result().held_count, 3);
+            }),
+            expected);
 }
 
 TEST_P(OwnerChangeTest, LaterProcessFindsTheStateThroughTheAttachments) {
@@ -570,9 +580,9 @@ class ClsactQdiscTest : public OwnerChangeTest {
   void add_qdiscs(const std::vector<const char*>& names) {
     std::vector<int> ifindexes;
     std::ranges::transform(names, std::back_inserter(ifindexes), if_nametoindex);
-    Gate gate(netlink_, steering_);
-    add_clsact_qdiscs(netlink_, steering_, gate, ifindexes);
+    RunningChange change;
     for (const int ifindex : ifindexes) {
+      change.get_change().add_clsact_qdisc(ifindex);
       EXPECT_THAT(netlink_.list_qdiscs(ifindex), ::testing::Contains("clsact"));
     }
   }
@@ -593,6 +603,18 @@ TEST_P(ClsactQdiscTest, BacklogOfAShaperIsDeliveredFirst) {
   }
   add_qdiscs({"guest"});
   EXPECT_EQ(read_sequences(guest_), sent);
+}
+
+TEST_P(ClsactQdiscTest, DeviceWhoseBacklogWouldBeDroppedGetsNone) {
+  run_shell("tc qdisc add dev guest root tbf rate 8kbit burst 1600 limit 1mb");
+  for (uint32_t sequence = 0; sequence < 2000; ++sequence) {
+    write_frame(uplink_, make_vxlan_packet(sequence));
+  }
+  const int ifindex = static_cast<int>(if_nametoindex("guest"));
+  EXPECT_THAT(
+      [&] { RunningChange().get_change().add_clsact_qdisc(ifindex); },
+      ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("guest would lose")));
+  EXPECT_THAT(netlink_.list_qdiscs(ifindex), ::testing::Not(::testing::Contains("clsact")));
 }
 
 INSTANTIATE_TEST_SUITE_P(Clsact, ClsactQdiscTest, ::testing::Values(HookType::kClsact));

@@ -134,10 +134,17 @@ def test_take_over_needs_no_firewall_rule_for_the_receive_port(lab):
 
 
 def test_take_over_that_fails_before_the_owner_changes_removes_its_classifier(lab):
-    failure = lab.run_command("h0", "strace", "--output=/dev/null", "--trace=openat",
-                              "--trace-path=/dev/net/tun", "--inject=openat:error=EACCES",
+    trace = lab.run_command("h0", "strace", "--trace=socket",
+                            *build_command(lab, "take-over")).stderr
+    calls = [line for line in trace.splitlines() if line.startswith("socket(")]
+    probe_number = next(number for number, call in enumerate(calls, 1)
+                        if "SOCK_RAW" in call and "IPPROTO_TCP" in call)
+    change_owner(lab, "hand-back")
+    failure = lab.run_command("h0", "strace", "--trace=socket,bpf",
+                              f"--inject=socket:error=EACCES:when={probe_number}",
                               *build_command(lab, "take-over"), check=False)
-    assert failure.returncode == 1 and "open /dev/net/tun" in failure.stderr
+    assert failure.returncode == 1 and "Permission denied" in failure.stderr
+    assert "BPF_PROG_ATTACH" in failure.stderr.partition("(INJECTED)")[0]
     assert read_host_state(lab) == STATE_AFTER["hand-back"]
     lab.stop()
 
@@ -196,15 +203,15 @@ def test_hand_back_works_after_overlayd_has_crashed(tmp_path):
 
 
 def list_steps(lab, command):
-    """Returns the system calls that change the kernel or fall within the hold, by their number."""
-    trace = lab.run_command("h0", "strace", "--trace=bpf,sendmsg,ioctl,wait4",
+    """Returns the system calls that change the kernel or ask overlayd, by their number."""
+    trace = lab.run_command("h0", "strace", "--trace=bpf,sendmsg,ioctl", "--decode-fds=socket",
                             *build_command(lab, command)).stderr
     counts = collections.Counter()
     steps = []
     for line in trace.splitlines():
         system_call = line.partition("(")[0]
         counts[system_call] += 1
-        if re.search(r"BPF_PROG_(AT|DE)TACH|RTM_(NEW|SET|DEL)|TUNSETIFF|SIOCETHTOOL|^wait4", line):
+        if re.search(r"BPF_PROG_(AT|DE)TACH|RTM_(NEW|SET|DEL)|SIOCETHTOOL|^sendmsg.*<UNIX", line):
             steps.append((system_call, counts[system_call]))
     return steps
 

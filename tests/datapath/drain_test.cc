@@ -94,10 +94,10 @@ TEST_F(HandBack, AFlushWaitsForTheAcknowledgementOfFramesInFlight) {
   const Time sent_at = fleet.now();
   for (int step = 0; step < 4; ++step) {
     fleet.advance(10ms);
-    EXPECT_FALSE(fleet.get_engine(0).advance_flush(sent_at));
+    EXPECT_FALSE(fleet.get_engine(0).advance_flush(get_address(1), sent_at));
   }
   fleet.advance(30ms);
-  EXPECT_TRUE(fleet.get_engine(0).advance_flush(sent_at));
+  EXPECT_TRUE(fleet.get_engine(0).advance_flush(get_address(1), sent_at));
   EXPECT_EQ(receiver.received_frames, sent_frames);
 }
 

@@ -414,7 +414,7 @@ TEST_F(MoveTest, ABroadcastThatIsHeldForTheOldHostReachesEachVmOnce) {
 }
 
 TEST_F(MoveTest, FramesThatTheOldHostCouldNotSendPrecedeTheGuestsNewOnes) {
-  fleet.get_engine(kOldHost).advance_flush(fleet.now());
+  fleet.get_engine(kOldHost).advance_flush(get_address(kPeerHost), fleet.now());
   fleet.advance(4s);
   fleet.get_link(kOldHost, kPeerHost).filter = [](Datagram& datagram) {
     return !datagram.is_message(MessageType::kLeaseRequest);

@@ -373,7 +373,7 @@ TEST_F(Size, AFrameThatAKernelDeliveredJustAfterAFastHandBackIsNotReported) {
   fleet.advance(10ms);
   const schema::TableUpdate update = make_host_update(1, /*is_unmanaged=*/true);
   fleet.get_engine(1).apply_tables(update);
-  ASSERT_TRUE(fleet.get_engine(1).advance_flush(fleet.now()));
+  ASSERT_TRUE(fleet.get_engine(1).advance_flush(get_address(0), fleet.now()));
   // The receiver's overlayd does not see the frame that its kernel delivers.
   forward_link.filter = [](Datagram& datagram) { return !datagram.is_tenant_frame(); };
   send_frame(1500);

@@ -14,8 +14,6 @@ namespace overlay::bridge::bpf {
 inline constexpr int kContinue = TC_ACT_UNSPEC;
 inline constexpr int kDrop = TC_ACT_SHOT;
 
-/// skb->mark of a packet that comes back from the hold queue.
-inline constexpr uint32_t kReleasedMark = 0x4f564c5a;
 /// skb->mark of a frame that returns to a new port.
 inline constexpr uint32_t kNewPortMark = 0x4f564c4e;
 /// skb->mark on the way through the segmenter, with the uplink's slot and these two flags.
@@ -40,10 +38,6 @@ inline constexpr uint32_t kSavedIndexPriority = 0x4f570000;
 inline constexpr MacAddress kSourceMask = 0x024f564c0000;
 /// skb->tc_index of a frame from a guest, with its port's slot.
 inline constexpr uint32_t kGuestFlag = 0x4000;
-/// In the VLAN tag of a held frame that has crossed its bridge, beside its guest port's slot.
-inline constexpr uint32_t kBridgedFlag = 0x2000;
-/// The VLAN tag of a held packet that had kTransmitHoldMark.
-inline constexpr uint32_t kTransmitTag = 0x4000;
 /// Packets that have not left the segmenter after this time were dropped in it.
 inline constexpr uint64_t kSegmenterTimeoutNs = 1'000'000'000;
 /// A bridge gives frames to 01:80:c2:00:00:01-0f to the host's stack, on the port itself.

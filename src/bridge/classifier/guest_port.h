@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bridge/classifier/frames.h"
-#include "bridge/classifier/holds.h"
+#include "bridge/classifier/owner_change.h"
 
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
@@ -245,7 +245,7 @@ inline int send_or_hold_for_guest(__sk_buff* skb, State& state, const SteeringDe
     return action;
   }
   const uint32_t hold_ifindex = find_hold_device(kPortHoldDevice);
-  if (hold_ifindex == 0 || !begin_hold(hold->gate, 1)) {
+  if (hold_ifindex == 0 || !begin_hold(hold->gate)) {
     return action;
   }
   // The gate may have closed for another port since the first check. It cannot from here on.

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bridge/classifier/frames.h"
-#include "bridge/classifier/holds.h"
+#include "bridge/classifier/owner_change.h"
 #include "wire/directed_copy.h"
 #include "wire/owner_change_frame.h"
 
@@ -153,14 +153,14 @@ inline int send_to_tunnel(__sk_buff* skb, State& state, const SteeringDevice* or
   Slot* source = origin != nullptr && origin->role == kRoleGuest
                      ? find_value(slot_map, origin->slot)
                      : nullptr;
-  if (source != nullptr && claim_hold(state, 1)) {
-    return hold_packet(skb, state, origin->slot | kBridgedFlag);
-  }
-  if (consume_released_mark(skb) || state.owner == kOwnerKernel) {
+  if (consume_released_mark(skb)) {
     return kContinue;
   }
   if (source == nullptr) {
-    return kDrop;
+    return state.owner == kOwnerKernel ? kContinue : kDrop;
+  }
+  if (bool is_held = false; select_sender(skb, state, *origin, is_held) == kOwnerKernel) {
+    return is_held ? kDrop : kContinue;
   }
   CurrentFrame* frame = get_current_frame(skb, state);
   if (frame == nullptr) {

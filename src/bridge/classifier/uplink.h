@@ -1,7 +1,7 @@
 // The ingress of an uplink, which gives VXLAN packets to overlayd or to the kernel.
 #pragma once
 
-#include "bridge/classifier/holds.h"
+#include "bridge/classifier/owner_change.h"
 #include "bridge/uplink_verdict.h"
 #include "wire/arrival_epoch.h"
 
@@ -134,11 +134,11 @@ inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevic
   // Control messages always reach overlayd: it may need a lease in order to flush its frames.
   const bool is_control = is_control_message(tunnel);
   const uint32_t packet_count = skb->gso_size != 0 && skb->gso_segs != 0 ? skb->gso_segs : 1;
-  if (!is_control && !consume_released_mark_on_ingress(skb, state) &&
-      claim_hold(state, packet_count)) {
-    return hold_packet(skb, state, device.slot);
+  const SteeringOwner owner = state.owner;
+  if (!is_control && hold_received_packet(skb, state, device.slot)) {
+    return kDrop;
   }
-  if (!is_control && state.owner == kOwnerKernel) {
+  if (!is_control && owner == kOwnerKernel) {
     return send_to_kernel(skb);
   }
   if (const uint32_t mark = select_segmenter_mark(skb, state, load_big_endian<uint16_t>(tunnel),

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""The frames that `take-over` holds must survive the death of both of its processes while
-overlayd is paused.
+"""The frames that an owner change delays must survive the command's death while overlayd is
+paused.
 """
 
 import os

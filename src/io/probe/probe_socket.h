@@ -6,7 +6,7 @@
 #include "common/file_descriptor.h"
 #include "wire/bytes.h"
 
-namespace overlay::adopt {
+namespace overlay::io {
 
 /// Returns a non-blocking socket that is bound to `source_address`.
 common::FileDescriptor open_probe_socket(int protocol, uint32_t source_address);
@@ -15,4 +15,4 @@ void filter_source_port(const common::FileDescriptor& socket, uint16_t port);
 /// Ignores errors, so a peer without a route counts as one that does not answer.
 void send_to_peer(const common::FileDescriptor& socket, uint32_t peer, wire::Bytes payload);
 
-}  // namespace overlay::adopt
+}  // namespace overlay::io

@@ -1,4 +1,4 @@
-#include "adopt/echo_prober.h"
+#include "io/probe/echo_prober.h"
 
 #include <netinet/ip.h>
 #include <netinet/ip_icmp.h>
@@ -9,11 +9,11 @@
 #include <cstring>
 #include <random>
 
-#include "adopt/probe_socket.h"
 #include "common/system_error.h"
+#include "io/probe/probe_socket.h"
 #include "wire/checksum.h"
 
-namespace overlay::adopt {
+namespace overlay::io {
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -43,7 +43,9 @@ std::set<uint32_t> EchoProber::probe_peers(const std::set<uint32_t>& peers,
     }
     pollfd descriptor{.fd = socket_.get(), .events = POLLIN};
     poll(&descriptor, 1, kRetransmitInterval.count());
-    receive_replies(pending_peers);
+    for (const uint32_t peer : receive_replies()) {
+      pending_peers.erase(peer);
+    }
   }
   std::set<uint32_t> responsive_peers = peers;
   std::erase_if(responsive_peers, [&](uint32_t peer) { return pending_peers.contains(peer); });
@@ -57,7 +59,8 @@ void EchoProber::send_request(uint32_t peer) {
   send_to_peer(socket_, peer, request);
 }
 
-void EchoProber::receive_replies(std::set<uint32_t>& pending_peers) {
+std::set<uint32_t> EchoProber::receive_replies() {
+  std::set<uint32_t> peers;
   struct {
     iphdr ip;
     icmphdr icmp;
@@ -71,11 +74,11 @@ void EchoProber::receive_replies(std::set<uint32_t>& pending_peers) {
                    .msg_controllen = control.size()};
     const ssize_t size = recvmsg(socket_.get(), &message, 0);
     if (size < 0) {
-      return;
+      return peers;
     }
     if (size == sizeof reply && reply.ip.ihl == 5 && reply.icmp.type == ICMP_ECHOREPLY &&
         std::memcmp(&reply.icmp.un.echo, &round_id_, sizeof round_id_) == 0) {
-      pending_peers.erase(ntohl(reply.ip.saddr));
+      peers.insert(ntohl(reply.ip.saddr));
       in_pktinfo arrival{};
       std::memcpy(&arrival, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof arrival);
       arrival_ifindexes_.insert(arrival.ipi_ifindex);
@@ -83,4 +86,4 @@ void EchoProber::receive_replies(std::set<uint32_t>& pending_peers) {
   }
 }
 
-}  // namespace overlay::adopt
+}  // namespace overlay::io

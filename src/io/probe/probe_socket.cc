@@ -1,4 +1,4 @@
-#include "adopt/probe_socket.h"
+#include "io/probe/probe_socket.h"
 
 #include <linux/filter.h>
 #include <netinet/in.h>
@@ -8,7 +8,7 @@
 
 #include "common/system_error.h"
 
-namespace overlay::adopt {
+namespace overlay::io {
 namespace {
 
 /// Holds the requests for, and the replies of, 10,000 peers.
@@ -58,4 +58,4 @@ void send_to_peer(const common::FileDescriptor& socket, uint32_t peer, wire::Byt
          reinterpret_cast<const sockaddr*>(&destination), sizeof destination);
 }
 
-}  // namespace overlay::adopt
+}  // namespace overlay::io

@@ -1,21 +1,22 @@
-#include "adopt/clsact_qdiscs.h"
+#include "bridge/clsact_qdisc.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 #include <netlink/attr.h>
 #include <netlink/route/qdisc.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <climits>
 #include <thread>
 
+#include "bridge/vxlan_network.h"
 #include "io/nftables.h"
 
 // These conflict with the C library's headers unless they come after them.
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 
-namespace overlay::adopt {
+namespace overlay::bridge {
 namespace {
 
 using namespace std::chrono_literals;
@@ -26,8 +27,6 @@ constexpr const char* kChainName = "egress";
 /// Bounds the wait for a shaper's backlog.
 constexpr auto kDrainTimeout = 2s;
 constexpr auto kDrainPollInterval = 200us;
-/// Exceeds the time for which Linux deactivates a device on a busy host.
-constexpr auto kQdiscTimeout = 5s;
 
 void put_immediate(nl_msg* message, uint32_t value) {
   put_expression(message, "immediate", [&] {
@@ -61,7 +60,7 @@ io::NetlinkSocket divert_packets(const Link& link, uint32_t target_ifindex) {
   nl_msg* rule = append_command(NFT_MSG_NEWRULE);
   ::nla_put_string(rule, NFTA_RULE_CHAIN, kChainName);
   put_nested(rule, NFTA_RULE_EXPRESSIONS, [&] {
-    put_immediate(rule, bridge::kTransmitHoldMark);
+    put_immediate(rule, kTransmitHoldMark);
     put_expression(rule, "meta", [&] {
       put_number(rule, NFTA_META_KEY, NFT_META_MARK);
       put_number(rule, NFTA_META_SREG, NFT_REG_1);
@@ -92,9 +91,8 @@ void wait_for_empty_qdisc(const Link& link) {
   // The first interval lets a packet that passed the classifier before the gate closed arrive.
   do {
     if (std::chrono::steady_clock::now() > deadline) {
-      spdlog::warn("the qdisc of {} still has packets after {} s, which Linux will drop", link.name,
-                   kDrainTimeout.count());
-      return;
+      throw std::runtime_error(
+          fmt::format("its qdisc still has packets after {} s", kDrainTimeout.count()));
     }
     std::this_thread::sleep_for(kDrainPollInterval);
   } while (has_queued_packets(socket.get(), link.ifindex));
@@ -102,34 +100,30 @@ void wait_for_empty_qdisc(const Link& link) {
 
 }  // namespace
 
-void add_clsact_qdiscs(Netlink& netlink, Steering& steering, Gate& gate,
-                       std::span<const int> ifindexes) {
+void add_clsact_qdisc_without_loss(Netlink& netlink, Steering& steering, PacketHold& hold,
+                                   int ifindex) {
   const std::vector<Link> links = netlink.list_links();
-  // The peer of the segmenter's input has the egress program.
-  const Link* segmenter = bridge::find_link(links, steering.get_state().segmenter_ifindex);
-  for (const int ifindex : ifindexes) {
-    const Link* link = bridge::find_link(links, ifindex);
-    if (segmenter == nullptr || link == nullptr || !link->is_up ||
-        std::ranges::any_of(netlink.list_qdiscs(ifindex), [](const std::string& kind) {
-          return kind == "clsact" || kind == "ingress";
-        })) {
-      continue;
-    }
-    try {
-      steering.attach_device(
-          static_cast<int>(steering.get_state().hold_queue_ifindex),
-          {.role = bridge::kRoleHoldQueue, .tunnel_ifindex = static_cast<uint32_t>(ifindex)});
-      const io::NetlinkSocket rule_owner = divert_packets(*link, segmenter->parent_ifindex);
-      const absl::Cleanup release = [&] { gate.release_packets(); };
-      gate.close_gate();
-      gate.extend_deadline(kDrainTimeout + kQdiscTimeout);
-      wait_for_empty_qdisc(*link);
-      bridge::add_clsact_qdisc(ifindex);
-    } catch (const std::runtime_error& error) {
-      spdlog::warn("{} may lose packets while it gets its clsact qdisc: {}", link->name,
-                   error.what());
-    }
+  const Link* link = find_link(links, ifindex);
+  if (link == nullptr || !link->is_up ||
+      std::ranges::any_of(netlink.list_qdiscs(ifindex), [](const std::string& kind) {
+        return kind == "clsact" || kind == "ingress";
+      })) {
+    return;
+  }
+  try {
+    // The peer of the segmenter's input has the egress program.
+    const int target_ifindex = netlink.get_link(kSegmenterInputName).parent_ifindex;
+    steering.attach_device(hold.get_ifindex(), {.role = kRoleHoldQueue,
+                                                .tunnel_ifindex = static_cast<uint32_t>(ifindex)});
+    const io::NetlinkSocket rule_owner = divert_packets(*link, target_ifindex);
+    const absl::Cleanup release = [&] { hold.open_gate(kHostGateIndex); };
+    hold.close_gate(kHostGateIndex);
+    wait_for_empty_qdisc(*link);
+    add_clsact_qdisc(ifindex);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{} would lose packets while it gets its clsact qdisc: {}",
+                                         link->name, error.what()));
   }
 }
 
-}  // namespace overlay::adopt
+}  // namespace overlay::bridge

@@ -1,0 +1,283 @@
+#include "bridge/owner_change.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "bridge/bpf_object.h"
+#include "bridge/clsact_qdisc.h"
+#include "common/address.h"
+
+OVERLAY_EMBED_FILE(hand_back_object, BPF_OBJECT_PATH);
+
+namespace overlay::bridge {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Duration;
+using protocol::Time;
+using Clock = std::chrono::steady_clock;
+
+/// The kernel's own path ends in a softirq's queue, which has no marker.
+constexpr Duration kKernelDeliveryDelay = 4ms;
+/// Lets a packet that passed the classifier just before the change reach overlayd's queue.
+constexpr Duration kClassifierExitDelay = 100us;
+/// The traffic is observed for at least this part of the longest expected hold.
+constexpr int kObservationDivisor = 8;
+/// The bookkeeping of one held frame, and the rounding of its allocation.
+constexpr uint64_t kFrameOverheadBytes = 256;
+/// Replies are read between this many peers, so that no spread begins late.
+constexpr int kPeerBatchSize = 16;
+
+}  // namespace
+
+void FlushProgress::report_peer(wire::Ipv4Address peer, Time last_packet_time) {
+  const std::lock_guard lock(mutex_);
+  PeerReports& reports = peers_[peer];
+  ++reports.count;
+  protocol::advance_time(reports.last_packet_time, last_packet_time);
+}
+
+std::optional<Time> FlushProgress::find_last_packet_time(wire::Ipv4Address peer) const {
+  const std::lock_guard lock(mutex_);
+  const auto reports = peers_.find(peer);
+  return reports != peers_.end() && reports->second.count == worker_count_
+             ? std::optional(reports->second.last_packet_time)
+             : std::nullopt;
+}
+
+OwnerChange::OwnerChange(Steering steering, const PeersByNetwork& networks, size_t capacity_bytes)
+    : steering_(std::move(steering)), capacity_bytes_(capacity_bytes), networks_(networks) {
+  destinations_.set_networks(networks);
+  schedule_ = std::make_shared<datapath::ReleaseSchedule>(destinations_.list_peers());
+  if (steering_.get_owner() == kOwnerDaemon) {
+    attach_uplink_programs();
+  }
+  observed_since_ = Clock::now();
+}
+
+OwnerChange::~OwnerChange() {
+  if (thread_.joinable()) {
+    thread_.request_stop();
+    thread_.join();
+  }
+  try {
+    for (const int ifindex : attached_uplinks_) {
+      detach_program(ifindex, kHandBackSite);
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
+void OwnerChange::attach_uplink_programs() {
+  const common::FileDescriptor program =
+      BpfObject({hand_back_object_begin, hand_back_object_end},
+                {steering_.get_ingress_program(), steering_.get_egress_program()},
+                "load the program of the hand-back")
+          .open_program(std::string(kHandBackSite.program_name));
+  for (const auto& [ifindex, device] : steering_.list_devices()) {
+    if (device.role == kRoleUplink && find_program(ifindex, kIngressSite)) {
+      attach_program(program.get(), ifindex, kHandBackSite,
+                     static_cast<HookType>(steering_.get_state().hook_type));
+      attached_uplinks_.push_back(ifindex);
+    }
+  }
+}
+
+void OwnerChange::add_clsact_qdisc(int ifindex) {
+  add_clsact_qdisc_without_loss(netlink_, steering_, hold_, ifindex);
+}
+
+void OwnerChange::update_networks(const PeersByNetwork& networks) {
+  if (networks != networks_) {
+    networks_ = networks;
+    have_networks_changed_ = true;
+    destinations_.set_networks(networks);
+    schedule_ = std::make_shared<datapath::ReleaseSchedule>(destinations_.list_peers());
+  }
+}
+
+void OwnerChange::start(Plan plan, Callbacks callbacks) {
+  plan_ = std::move(plan);
+  callbacks_ = std::move(callbacks);
+  for (const wire::Ipv4Address peer : destinations_.list_peers()) {
+    peers_.emplace(peer, Peer{protocol::OwnerDrain(plan_.peers[peer])});
+  }
+  thread_ = std::jthread([this](const std::stop_token& stop) { run_change(stop); });
+}
+
+void OwnerChange::check_capacity() const {
+  Duration longest_hold{};
+  for (const auto& [address, peer] : peers_) {
+    longest_hold = std::max(longest_hold, peer.drain.get_expected_duration());
+  }
+  std::this_thread::sleep_until(observed_since_ + longest_hold / kObservationDivisor);
+  const std::chrono::duration<double> observed_duration = Clock::now() - observed_since_;
+  double total_bytes = 0;
+  std::pair<double, wire::Ipv4Address> largest_holder;
+  for (const auto& [address, peer] : peers_) {
+    const Destinations::Traffic traffic = destinations_.get_traffic(address);
+    const double bytes =
+        static_cast<double>(traffic.byte_count + traffic.frame_count * kFrameOverheadBytes) *
+        (peer.drain.get_expected_duration() / observed_duration);
+    total_bytes += bytes;
+    largest_holder = std::max(largest_holder, {bytes, address});
+  }
+  // The other half is for traffic that grows.
+  if (const size_t limit = capacity_bytes_ / 2; total_bytes > static_cast<double>(limit)) {
+    throw std::runtime_error(fmt::format(
+        "keeping the order would hold {:.0f} MiB, and the limit is {} MiB; the frames for {} must "
+        "wait {} ms. Let that peer answer TCP to port {}, pass --path-delay-spread-us, or raise "
+        "hold_capacity_mib (--force proceeds, and may lose frames)",
+        total_bytes / (1 << 20), limit >> 20, common::format_ipv4(largest_holder.second),
+        peers_.at(largest_holder.second).drain.get_expected_duration() / 1ms, kVxlanUdpPort));
+  }
+}
+
+void OwnerChange::change_owner() {
+  if (std::atomic_ref(steering_.get_state().is_being_removed).load() ||
+      steering_.get_owner() == plan_.new_owner) {
+    throw std::runtime_error("another command has changed the classifier meanwhile");
+  }
+  closed_at_ = Clock::now();
+  hold_.close_gate(kHostGateIndex);
+  if (is_hand_back()) {
+    hold_.close_gate(destinations_.get_index(kAllPeers));
+    for (const auto& [address, peer] : peers_) {
+      hold_.close_gate(destinations_.get_index(address));
+    }
+  } else {
+    // Afterwards the classifier would drop what the kernel has decapsulated.
+    std::this_thread::sleep_for(kKernelDeliveryDelay);
+  }
+  changed_at_ = Clock::now();
+  flush_deadline_ = changed_at_ + kFlushTimeout;
+  schedule_->set_change_time(changed_at_);
+  steering_.set_owner(plan_.new_owner);
+  if (is_hand_back()) {
+    std::this_thread::sleep_for(kClassifierExitDelay);
+    flush_ = callbacks_.start_flush(destinations_.list_peers());
+  }
+}
+
+bool OwnerChange::advance_received_packets(Time now) {
+  if (is_hand_back() && !flush_->are_received_packets_delivered() && now < flush_deadline_) {
+    return false;
+  }
+  if (now > changed_at_ + kFlushTimeout) {
+    hold_.open_gate(kHostGateIndex);
+  }
+  return hold_.release_packets(kHostGateIndex, [](Time) { return true; });
+}
+
+void OwnerChange::advance_drain(wire::Ipv4Address address, Peer& peer, Time now) {
+  if (!peer.drain.is_flushed()) {
+    const Destinations::Traffic traffic = destinations_.get_traffic(address);
+    std::optional<Time> last_packet_time = std::min(traffic.last_frame_time, now);
+    if (is_hand_back()) {
+      last_packet_time = now < flush_deadline_ ? flush_->find_last_packet_time(address) : now;
+    } else if (have_networks_changed_) {
+      last_packet_time = now;
+    }
+    if (!last_packet_time) {
+      return;
+    }
+    peer.earlier_frame_count = traffic.frame_count;
+    peer.drain.on_flushed(std::max(*last_packet_time, observed_since_),
+                          /*is_idle=*/*last_packet_time < observed_since_, now);
+  }
+  if (peer.drain.poll_echo(now)) {
+    prober_.send_request(address);
+  }
+  if (peer.drain.is_drained(now)) {
+    peer.is_drained = true;
+    schedule_->set_drain_time(address, now);
+    result_.hold_duration = std::max(result_.hold_duration, now - changed_at_);
+    if (!is_hand_back()) {
+      const uint64_t count =
+          destinations_.get_traffic(address).frame_count - peer.earlier_frame_count;
+      peer.has_held_frames = count != 0;
+      result_.held_count += count;
+    }
+  }
+}
+
+bool OwnerChange::advance_release(wire::Ipv4Address address, const Peer& peer, Time now) {
+  if (!is_hand_back()) {
+    return !peer.has_held_frames || schedule_->get_release_time(address, now) <= now;
+  }
+  const uint32_t gate_index = destinations_.get_index(address);
+  if (schedule_->get_release_time(address, now) + kFlushTimeout <= now) {
+    hold_.open_gate(gate_index);
+  }
+  return hold_.release_packets(gate_index, [&](Time held_at) {
+    return schedule_->get_release_time(address, held_at) <= now;
+  });
+}
+
+bool OwnerChange::advance_peers() {
+  bool are_all_drained = true;
+  int visited_count = 0;
+  for (auto entry = peers_.begin(); entry != peers_.end(); ++visited_count) {
+    auto& [address, peer] = *entry;
+    if (visited_count % kPeerBatchSize == 0) {
+      for (const wire::Ipv4Address replier : prober_.receive_replies()) {
+        if (const auto other = peers_.find(replier);
+            other != peers_.end() && other->second.drain.is_flushed()) {
+          other->second.drain.on_echo_reply(Clock::now());
+        }
+      }
+    }
+    const Time now = Clock::now();
+    if (!peer.is_drained) {
+      advance_drain(address, peer, now);
+    }
+    are_all_drained &= peer.is_drained;
+    entry = peer.is_drained && advance_release(address, peer, now) ? peers_.erase(entry)
+                                                                   : std::next(entry);
+  }
+  if (are_all_drained) {
+    hold_.open_gate(destinations_.get_index(kAllPeers));
+  }
+  return peers_.empty();
+}
+
+void OwnerChange::run_change(const std::stop_token& stop) {
+  // Without the privilege for this, a busy host only lengthens the holds.
+  ::setpriority(PRIO_PROCESS, ::gettid(), PRIO_MIN);
+  try {
+    if (!plan_.is_forced) {
+      check_capacity();
+    }
+    change_owner();
+  } catch (const std::runtime_error& error) {
+    callbacks_.on_owner_changed(error.what());
+    callbacks_.on_finished({});
+    return;
+  }
+  for (bool is_receiving = false;;) {
+    if (stop.stop_requested()) {
+      flush_deadline_ = protocol::kDistantPast;
+    }
+    const uint64_t earlier_count = hold_.get_released_count();
+    hold_.collect_packets();
+    const bool are_peers_finished = advance_peers();
+    if (!is_receiving && advance_received_packets(Clock::now())) {
+      is_receiving = true;
+      result_.hold_duration = std::max<Duration>(result_.hold_duration, Clock::now() - closed_at_);
+      callbacks_.on_owner_changed({});
+    }
+    if (is_receiving && (are_peers_finished || (stop.stop_requested() && !is_hand_back()))) {
+      break;
+    }
+    if (hold_.get_released_count() == earlier_count) {
+      std::this_thread::sleep_for(datapath::ReleaseSchedule::kPollInterval);
+    }
+  }
+  result_.held_count += hold_.get_held_count();
+  result_.dropped_count = hold_.get_dropped_count();
+  callbacks_.on_finished(result_);
+}
+
+}  // namespace overlay::bridge

@@ -1,0 +1,70 @@
+// Decides when the old owner's packets for one peer can no longer be overtaken by the new owner's.
+//
+// The kernel and overlayd use different outer source ports, and an unmanaged peer answers no
+// marker. An ICMP echo behind the last packet proves that the queues of both hosts have passed it,
+// and the spread covers the difference between the echo's path and the slowest one. Without that
+// evidence, the wait is the lifetime of a packet.
+#pragma once
+
+#include <optional>
+
+#include "protocol/time.h"
+
+namespace overlay::protocol {
+
+/// What was measured before the owner change.
+struct PeerPaths {
+  /// The largest difference between the delays of two paths. Absent if a path was not measured.
+  std::optional<Duration> spread;
+  bool answers_echo = false;
+};
+
+class OwnerDrain {
+ public:
+  explicit OwnerDrain(const PeerPaths& paths) : paths_(paths) {}
+
+  /// The longest hold, if the peer answers its echo at once.
+  Duration get_expected_duration() const { return paths_.spread.value_or(kMaxPacketLifetime); }
+
+  /// The old owner has sent its last packet, no later than `last_packet_time`. With `is_idle`, that
+  /// was before the paths were measured.
+  void on_flushed(Time last_packet_time, bool is_idle, Time now) {
+    drain_time_ = last_packet_time + kMaxPacketLifetime;
+    if (!paths_.spread) {
+      return;
+    }
+    if (is_idle && last_packet_time + *paths_.spread <= now) {
+      drain_time_ = now;
+    } else if (paths_.answers_echo) {
+      next_echo_time_ = now;
+    } else {
+      on_echo_reply(now);
+    }
+  }
+
+  /// Returns true if an echo request is due.
+  bool poll_echo(Time now) {
+    if (now < next_echo_time_ || is_drained(now)) {
+      return false;
+    }
+    next_echo_time_ = now + kEchoInterval;
+    return true;
+  }
+
+  void on_echo_reply(Time now) {
+    next_echo_time_ = kNever;
+    drain_time_ = std::min(drain_time_, now + get_expected_duration());
+  }
+
+  bool is_flushed() const { return drain_time_ != kNever; }
+  bool is_drained(Time now) const { return now >= drain_time_; }
+
+ private:
+  static constexpr Duration kEchoInterval = std::chrono::milliseconds(20);
+
+  PeerPaths paths_;
+  Time next_echo_time_ = kNever;
+  Time drain_time_ = kNever;
+};
+
+}  // namespace overlay::protocol
