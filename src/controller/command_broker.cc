@@ -60,7 +60,7 @@ std::map<std::string, schema::RemoteResult> CommandBroker::run_commands(
   absl::flat_hash_map<std::string, schema::RemoteCommand*> remote_commands_by_content;
   for (const auto& [host_name, command] : commands_by_host) {
     schema::RemoteCommand*& remote = remote_commands_by_content[command.SerializeAsString()];
-    // A replica of release 0.2.0 forwards the other kinds, and only to the first host.
+    // EmptyResults cannot hold the results of the other kinds.
     if (remote != nullptr && command.has_reachability() &&
         remote->further_host_names_size() < kMaxFurtherHostCount) {
       remote->add_further_host_names(host_name);

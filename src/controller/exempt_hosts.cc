@@ -3,23 +3,15 @@
 #include <fmt/format.h>
 
 #include "inventory/validation.h"
-#include "wire/capability.h"
 
 namespace overlay::controller {
 namespace {
 
-/// Empty if the build can exchange frames with `exempt_name` at every stage.
-std::string describe_conflict(const std::string& name, wire::FormatSet build_formats,
-                              wire::CapabilitySet capabilities, const std::string& exempt_name) {
-  const bool has_old_format = wire::has_format(build_formats, wire::kOldFormat);
-  if (has_old_format && wire::has_capability(capabilities, wire::Capability::kExemptHosts)) {
-    return {};
-  }
+std::string describe_conflict(const std::string& name, const std::string& exempt_name) {
   return fmt::format(
-      "host '{}' cannot share a network with exempt host '{}', because its build {}; run the "
+      "host '{}' cannot share a network with exempt host '{}', because its build lacks {}; run the "
       "current overlayd on it",
-      name, exempt_name,
-      has_old_format ? "predates exempt hosts" : fmt::format("lacks {}", kOldFormatTitle));
+      name, exempt_name, kOldFormatTitle);
 }
 
 void check_members(const FleetState& state, const inventory::AddressSet& members,
@@ -31,13 +23,9 @@ void check_members(const FleetState& state, const inventory::AddressSet& members
     }
     // A host that has never joined is checked when it does.
     const std::string& name = entry->host.name();
-    if (const auto process = state.processes.find(name); process != state.processes.end()) {
-      const std::string conflict =
-          describe_conflict(name, state.rollout.hosts.at(name).build_formats,
-                            process->second.capabilities(), exempt_name);
-      if (!conflict.empty()) {
-        throw inventory::RequestError(inventory::RequestError::kRefused, conflict, "host " + name);
-      }
+    if (state.rollout.hosts.at(name).lacks_format(wire::kOldFormat)) {
+      throw inventory::RequestError(inventory::RequestError::kRefused,
+                                    describe_conflict(name, exempt_name), "host " + name);
     }
   }
 }
@@ -92,14 +80,9 @@ grpc::Status check_exempt_peers(const FleetState& state, const schema::Hello& he
   const inventory::HostEntry& host = *state.inventory.find_host(hello.host_name());
   for (const uint32_t address : state.inventory.get_exempt_addresses()) {
     const inventory::HostEntry& exempt = *state.inventory.find_host(address);
-    const std::string conflict = describe_conflict(hello.host_name(), hello.build_formats(),
-                                                   hello.capabilities(), exempt.host.name());
-    if (!conflict.empty() && &exempt != &host &&
+    if (!wire::has_format(hello.build_formats(), wire::kOldFormat) && &exempt != &host &&
         std::ranges::any_of(host.vnis, [&](uint32_t vni) { return exempt.vnis.contains(vni); })) {
-      // FAILED_PRECONDITION ends overlayd. An older build with the old format keeps forwarding,
-      // and its absence keeps the fleet from the stages in which it would cut the exempt host off.
-      const bool has_old_format = wire::has_format(hello.build_formats(), wire::kOldFormat);
-      return {has_old_format ? grpc::UNIMPLEMENTED : grpc::FAILED_PRECONDITION, conflict};
+      return {grpc::FAILED_PRECONDITION, describe_conflict(hello.host_name(), exempt.host.name())};
     }
   }
   return grpc::Status::OK;

@@ -6,6 +6,7 @@
 #include "controller/exempt_hosts.h"
 #include "controller/recovery_evidence.h"
 #include "controller/restore.h"
+#include "controller/supported_releases.h"
 #include "controller/waves.h"
 
 namespace overlay::controller {
@@ -54,7 +55,7 @@ schema::HostProcess make_process(const schema::Hello& hello, const Decision& dec
                                    ? hello.table_revision()
                                    : decision.state.inventory.get_revision() + 1);
     // A host without tables knows nothing of moves.
-    if (hello.has_armed_moves() && hello.table_revision() != 0) {
+    if (hello.table_revision() != 0) {
       *process.mutable_armed_moves() = hello.armed_moves();
       *process.mutable_networks() = hello.networks();
     }
@@ -73,6 +74,17 @@ void record_unlisted_host(const schema::Hello& hello, Decision& decision) {
   }
 }
 
+/// For `status`. The incarnation stays, in case the refused process has not replaced the last one.
+void record_refused_version(const schema::Hello& hello, Decision& decision) {
+  const auto current = decision.state.processes.find(hello.host_name());
+  if (current == decision.state.processes.end()) {
+    *decision.change.add_processes() = make_process(hello, decision);
+  } else if (current->second.software_version() != hello.software_version()) {
+    (*decision.change.add_processes() = current->second)
+        .set_software_version(hello.software_version());
+  }
+}
+
 grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
   const FleetState& state = decision.state;
   const inventory::HostEntry* entry = state.inventory.find_host(hello.host_name());
@@ -84,6 +96,11 @@ grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
             fmt::format("host '{}' has address {} in the inventory, not {}", hello.host_name(),
                         common::format_ipv4(entry->host.address()),
                         common::format_ipv4(hello.address()))};
+  }
+  if (std::string refusal = describe_host_refusal(hello.software_version()); !refusal.empty()) {
+    record_refused_version(hello, decision);
+    // FAILED_PRECONDITION would end that overlayd, and cut off its VMs.
+    return {grpc::UNIMPLEMENTED, std::move(refusal)};
   }
   if (decision.lost_revision == 0) {
     if (grpc::Status status = check_exempt_peers(state, hello); !status.ok()) {

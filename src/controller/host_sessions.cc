@@ -14,9 +14,7 @@ namespace {
 constexpr size_t kShardCount = 8;
 /// Ticks are counted, not timed, so that a pause of this replica is not blamed on the host.
 constexpr uint32_t kTickMs = 100;
-/// For a host that announces no limit, which is pinged instead.
 constexpr uint32_t kDefaultMaxSilenceMs = 7000;
-constexpr uint32_t kIdleTickCountPerPing = 20;
 constexpr size_t kMaxErrorLength = 300;
 /// The pause after the updates that only tell a witness of another host's revision, for each one.
 /// There can be four for each affected host, and no change waits for them.
@@ -66,8 +64,7 @@ inventory::AddressSet find_witnesses(const inventory::Inventory& inventory,
 /// Hello, so its armed moves are the store's.
 void record_armed_moves(const schema::Hello& hello, Decision& decision) {
   const FleetState& state = decision.state;
-  if (!hello.has_armed_moves() || hello.table_revision() == 0 ||
-      !is_current_process(state, hello) ||
+  if (hello.table_revision() == 0 || !is_current_process(state, hello) ||
       state.processes.at(hello.host_name()).has_armed_moves()) {
     return;
   }
@@ -155,10 +152,6 @@ void HostSessions::close_silent_streams(const FleetState& state) {
     if (session.idle_tick_count * kTickMs >=
         (max_silence_ms != 0 ? max_silence_ms : kDefaultMaxSilenceMs)) {
       session.stream->close({grpc::UNAVAILABLE, "the host has been silent for too long"});
-    } else if (max_silence_ms == 0 && session.idle_tick_count == kIdleTickCountPerPing) {
-      schema::ControllerMessage ping;
-      ping.mutable_command();
-      session.stream->send(std::move(ping));
     }
     collect_report(state, entry++);
   }
@@ -216,13 +209,7 @@ schema::MoveProgress HostSessions::get_move_progress(const std::string& host_nam
   if (session == sessions_.end() || session->second.status.applied_revision() < revision) {
     return schema::MOVE_PROGRESS_NONE;
   }
-  const schema::HostStatus& status = session->second.status;
-  // Release 0.2.0 reports only arrivals.
-  const bool has_arrived = std::ranges::any_of(status.arrived_vms(), [&](const schema::VmKey& key) {
-    return key.vni() == vm.vni() && key.mac() == vm.mac();
-  });
-  return std::max(protocol::find_move_progress(status.moves(), vm),
-                  has_arrived ? schema::MOVE_PROGRESS_ARRIVED : schema::MOVE_PROGRESS_NONE);
+  return protocol::find_move_progress(session->second.status.moves(), vm);
 }
 
 void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys) {
@@ -345,6 +332,9 @@ void HostSessions::send_update(const FleetState& state, const inventory::DirtyKe
   }
 
   schema::ControllerMessage message;
+  if (!std::exchange(session.has_sent_version, true)) {
+    message.set_software_version(OVERLAY_VERSION);
+  }
   // A host of the previous generation lacks the new format, so it is never assigned more than
   // legacy.
   if (auto assignment = protocol::convert_assignment(state.rollout.get_assignment(name),

@@ -61,6 +61,7 @@ class HostSessions {
     inventory::SentKeys sent_keys;
     /// The next update is sent even if it has nothing but the revision.
     bool needs_revision = false;
+    bool has_sent_version = false;
     /// The last telemetry had a pair that fell back or is unreachable.
     bool has_failures = false;
     /// The received count at the last tick, and the ticks since it changed.

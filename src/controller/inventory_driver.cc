@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "controller/move_admission.h"
 #include "inventory/edit.h"
 #include "protocol/move_steps.h"
 
@@ -32,10 +31,7 @@ protocol::MoveEvidence collect_evidence(const FleetState& state, const HostSessi
   if (host.host.unmanaged() && vm.next_host_address() == 0) {
     evidence.progress = schema::MOVE_PROGRESS_GRANTED;
   }
-  // A new host that has returned to release 0.2.0 reports nothing after the arrival.
-  const bool has_last_report = vm.next_host_address() == 0 && lacks_routes(state, host.host.name());
-  if (evidence.progress != schema::MOVE_PROGRESS_GRANTED && !protocol::is_unordered_move(vm) &&
-      !has_last_report) {
+  if (evidence.progress != schema::MOVE_PROGRESS_GRANTED && !protocol::is_unordered_move(vm)) {
     return evidence;
   }
   const auto has_saved = [&](uint32_t address) {
@@ -44,20 +40,13 @@ protocol::MoveEvidence collect_evidence(const FleetState& state, const HostSessi
       return has_reached(inventory, presence, address, &HostProgress::saved_revision,
                          member.required_revision);
     }
-    // That release waits for a drain that the old host of an ordered move never sends.
-    const auto field = has_last_report && !protocol::is_unordered_move(vm)
-                           ? &HostProgress::saved_revision
-                           : &HostProgress::settled_revision;
-    return has_reached(inventory, presence, address, field, revision) ||
+    return has_reached(inventory, presence, address, &HostProgress::settled_revision, revision) ||
            (move->is_forced() && !presence.contains(member.host.name()));
   };
   evidence.is_saved_everywhere =
       std::ranges::all_of(inventory.find_network(vm.vni())->vms_by_mac, [&](const auto& entry) {
         return std::ranges::all_of(inventory::get_locations(*entry.second), has_saved);
       });
-  if (has_last_report && evidence.is_saved_everywhere) {
-    evidence.progress = schema::MOVE_PROGRESS_GRANTED;
-  }
   return evidence;
 }
 

@@ -2,12 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <functional>
-
 #include "inventory/edit.h"
 #include "inventory/validation.h"
 #include "protocol/move_steps.h"
-#include "wire/capability.h"
 
 namespace overlay::controller {
 namespace {
@@ -104,48 +101,6 @@ void check_unmanaged_hosts(const inventory::Inventory& inventory, const Presence
 
 }  // namespace
 
-bool lacks_routes(const FleetState& state, const std::string& host_name) {
-  const auto process = state.processes.find(host_name);
-  return process != state.processes.end() &&
-         !wire::has_capability(process->second.capabilities(), wire::Capability::kRoutes);
-}
-
-// These settings came with the same release as routes.
-void check_new_settings(const FleetState& state, const schema::InventoryChange& change) {
-  constexpr std::string_view kFurtherAddressCause =
-      "extra_macs and is_gateway need release 0.3.0 or later on {}";
-  const auto is_outdated = std::bind_front(lacks_routes, std::cref(state));
-  if (std::ranges::none_of(state.processes,
-                           [&](const auto& entry) { return is_outdated(entry.first); })) {
-    return;
-  }
-  for (const schema::Vm& vm : change.vms()) {
-    const schema::Vm* found = state.inventory.find_vm(vm.vni(), vm.mac());
-    const schema::Vm& current = found != nullptr ? *found : schema::Vm::default_instance();
-    const bool has_moved = vm.host_address() != current.host_address();
-    const auto is_new_limit = [&](uint32_t (schema::Vm::*get_limit)() const) {
-      return (vm.*get_limit)() != 0 && (has_moved || (vm.*get_limit)() != (current.*get_limit)());
-    };
-    if (is_new_limit(&schema::Vm::rate_limit_mbit) ||
-        is_new_limit(&schema::Vm::broadcast_limit_fps)) {
-      reject_blocking_hosts(change, vm, list_managed_hosts(state.inventory, change, vm, false),
-                            is_outdated, "a limit needs release 0.3.0 or later on {}",
-                            inventory::RequestError::kRefused);
-    }
-    if (has_moved && (vm.is_gateway() || !vm.extra_macs().empty())) {
-      reject_blocking_hosts(change, vm, list_managed_hosts(state.inventory, change, vm, false),
-                            is_outdated, kFurtherAddressCause, inventory::RequestError::kRefused);
-    }
-    if ((vm.is_gateway() && !current.is_gateway()) ||
-        std::ranges::any_of(vm.extra_macs(), [&](uint64_t mac) {
-          return std::ranges::count(current.extra_macs(), mac) == 0;
-        })) {
-      reject_blocking_hosts(change, vm, list_managed_hosts(state.inventory, change, vm, true),
-                            is_outdated, kFurtherAddressCause, inventory::RequestError::kRefused);
-    }
-  }
-}
-
 void check_new_moves(const FleetState& state, const Presence& presence,
                      const schema::InventoryChange& change) {
   check_unmanaged_hosts(state.inventory, presence, change);
@@ -159,11 +114,6 @@ void check_new_moves(const FleetState& state, const Presence& presence,
     if (move == moves.end() || move->second->revision() != change.revision()) {
       continue;
     }
-    reject_blocking_hosts(change, vm, list_managed_hosts(state.inventory, change, vm, true),
-                          std::bind_front(lacks_routes, std::cref(state)),
-                          "a live move needs release 0.3.0 or later on {}; upgrade first, or stop "
-                          "the VM and move it with --cold",
-                          inventory::RequestError::kRefused);
     if (!move->second->is_forced()) {
       reject_blocking_hosts(
           change, vm, find_required_hosts(state.inventory, presence, vm, false, change), is_absent,

@@ -1,16 +1,10 @@
-// Which hosts a VM's move or setting needs.
+// Which hosts a VM's move needs.
 #pragma once
 
 #include "controller/fleet_state.h"
 #include "controller/host_directory.h"
 
 namespace overlay::controller {
-
-/// True if the host last ran release 0.2.0.
-bool lacks_routes(const FleetState& state, const std::string& host_name);
-
-/// Throws inventory::RequestError if `change` gives a VM a setting that a host would ignore.
-void check_new_settings(const FleetState& state, const schema::InventoryChange& change);
 
 /// Throws inventory::RequestError if a move that `change` starts cannot start now, or if `change`
 /// makes a host unmanaged that a move needs.

@@ -144,6 +144,7 @@ class CommandHandler {
                                fmt::format("host '{}'", held.host_name()));
         }
         return;
+      case api::ChangeRequest::kConfirmStore:
       case api::ChangeRequest::KIND_NOT_SET:
         break;
     }
@@ -364,7 +365,6 @@ class CommandHandler {
     } else {
       check_new_networks(change);
       check_exempt_peers(state_, change);
-      check_new_settings(state_, change);
       check_new_moves(state_, presence_, change);
       if (edit.forces_moves() && !edit.move_vm().is_cold()) {
         check_cancellations(state_.inventory, presence_, change);

@@ -9,6 +9,7 @@
 #include "controller/recovery_evidence.h"
 #include "controller/restore.h"
 #include "controller/status.h"
+#include "controller/supported_releases.h"
 #include "controller/trace.h"
 #include "inventory/edit.h"
 #include "inventory/inventory_size.h"
@@ -140,31 +141,17 @@ void add_stage_warnings(const Replica& replica, api::ChangeResponse& response) {
   }
 }
 
-/// True if `spec` has a setting that release 0.2.0 does not know.
-bool has_later_settings(const schema::InventorySpec& spec) {
-  return std::ranges::any_of(spec.hosts(), &schema::Host::exempt) ||
-         std::ranges::any_of(spec.vms(), [](const schema::VmSpec& vm_spec) {
-           const schema::Vm& vm = vm_spec.vm();
-           return vm.rate_limit_mbit() != 0 || vm.broadcast_limit_fps() != 0 ||
-                  vm.extra_macs_size() != 0 || vm.is_gateway();
-         });
-}
-
-void check_omitted_settings(const inventory::Inventory& inventory,
-                            const schema::InventorySpec& spec) {
-  if (!has_later_settings(spec) && has_later_settings(inventory.make_spec())) {
-    throw RequestError(RequestError::kRefused,
-                       "the file would erase every extra_macs, is_gateway, exempt and limit, which "
-                       "overlayctl 0.2.0 omits from its export; use overlayctl " OVERLAY_VERSION);
-  }
-}
-
 }  // namespace
 
 grpc::Status OperatorService::MakeChange(grpc::ServerContext* context,
                                          const api::ChangeRequest* request,
                                          api::ChangeResponse* response) {
   return serve_call(*context, [&](const std::string& operator_name) {
+    check_client_release(*context, *request);
+    // Every client sends one, to test this controller's release.
+    if (request->has_report_inventory() && !request->report_inventory().has_version()) {
+      return;
+    }
     if (request->has_finalize()) {
       check_finalize(replica_, *context, operator_name);
     } else if (request->edit().has_replace()) {
@@ -173,11 +160,6 @@ grpc::Status OperatorService::MakeChange(grpc::ServerContext* context,
         return state.lost_revision == 0 ||
                have_all_hosts_reported(state, request->edit().replace());
       });
-      if (!request->knows_all_settings()) {
-        replica_.read_state([&](const FleetState& state) {
-          check_omitted_settings(state.inventory, request->edit().replace());
-        });
-      }
     }
     *response = replica_.make_change(*request, operator_name, get_change_deadline(*context));
     if (!request->has_edit()) {

@@ -1,7 +1,6 @@
 #include "controller/path_check.h"
 
 #include "controller/replica.h"
-#include "wire/capability.h"
 
 namespace overlay::controller {
 namespace {
@@ -29,7 +28,6 @@ PathCheck::Result PathCheck::run_round(const std::function<bool()>& is_cancelled
   has_skipped_commands_ = false;
   if (!untested_hosts_) {
     untested_hosts_ = host_names_;
-    add_pairs_without_echo();
     if (format_ == wire::kOldFormat) {
       echo_untested_hosts(first_timeout_, is_cancelled);
       // These hosts need not wait for the doubts about others.
@@ -68,12 +66,7 @@ void PathCheck::read_hosts() {
       if (entry.host.unmanaged()) {
         continue;
       }
-      const auto process = state.processes.find(name);
-      hosts_[name] = {.address = entry.host.address(),
-                      .is_connected = presence->contains(name),
-                      .answers_echo = process == state.processes.end() ||
-                                      wire::has_capability(process->second.capabilities(),
-                                                           wire::Capability::kEcho)};
+      hosts_[name] = {.address = entry.host.address(), .is_connected = presence->contains(name)};
       names_by_address_[entry.host.address()] = name;
     }
   });
@@ -141,10 +134,6 @@ bool PathCheck::can_probe(const std::string& name) const {
   return hosts_.at(name).is_connected && !errors_.contains(name);
 }
 
-bool PathCheck::can_echo(const Pair& pair) const {
-  return hosts_.at(pair.first).answers_echo && hosts_.at(pair.second).answers_echo;
-}
-
 std::map<std::string, schema::RemoteResult> PathCheck::run_echo_commands(
     const std::map<std::string, schema::Command>& commands, Clock::duration timeout,
     const std::function<bool()>& is_cancelled) {
@@ -171,17 +160,6 @@ std::map<std::string, schema::RemoteResult> PathCheck::run_echo_commands(
   return results;
 }
 
-void PathCheck::add_pairs_without_echo() {
-  for (const auto& [name, host] : hosts_) {
-    if (!host.answers_echo) {
-      untested_hosts_.value().erase(name);
-      for (const std::string& peer : find_peers(name)) {
-        doubtful_pairs_.insert({{name, peer}, {peer, name}});
-      }
-    }
-  }
-}
-
 void PathCheck::echo_untested_hosts(Clock::duration timeout,
                                     const std::function<bool()>& is_cancelled) {
   std::set<std::string>& names = untested_hosts_.value();
@@ -197,8 +175,7 @@ void PathCheck::echo_untested_hosts(Clock::duration timeout,
   // A host that has answered in an earlier round has tested its share of the pairs.
   const bool is_shared =
       format_ == wire::kNewFormat && std::ranges::all_of(hosts_, [&](const auto& entry) {
-        return host_names_.contains(entry.first) && entry.second.is_connected &&
-               entry.second.answers_echo;
+        return host_names_.contains(entry.first) && entry.second.is_connected;
       });
   for (auto& [name, command] : commands) {
     command.mutable_reachability()->set_is_urgent(format_ == wire::kOldFormat);
@@ -219,7 +196,7 @@ void PathCheck::echo_untested_hosts(Clock::duration timeout,
 void PathCheck::echo_doubtful_pairs(const std::function<bool()>& is_cancelled) {
   std::map<std::string, schema::Command> commands;
   for (const Pair& pair : doubtful_pairs_) {
-    if (can_probe(pair.first) && can_echo(pair)) {
+    if (can_probe(pair.first)) {
       schema::ReachabilityCommand& command = *commands[pair.first].mutable_reachability();
       command.set_format(format_);
       command.add_peer_addresses(hosts_.at(pair.second).address);
@@ -241,7 +218,7 @@ std::vector<PathCheck::Failure> PathCheck::probe_doubtful_pairs(
   ProbePlan plan;
   for (const Pair& pair : doubtful_pairs_) {
     const uint32_t address = hosts_.at(pair.second).address;
-    if (can_probe(pair.first) && (hosts_.at(pair.second).is_connected || !can_echo(pair))) {
+    if (can_probe(pair.first) && hosts_.at(pair.second).is_connected) {
       plan[pair.first].push_back(address);
     } else if (can_probe(pair.first)) {
       // A probe tests one direction, and an absent peer cannot test the other.

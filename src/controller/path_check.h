@@ -40,8 +40,6 @@ class PathCheck {
   struct Host {
     uint32_t address = 0;
     bool is_connected = false;
-    /// Release 0.2.0 does not, so its pairs get a full probe.
-    bool answers_echo = false;
   };
   /// Source and destination.
   using Pair = std::pair<std::string, std::string>;
@@ -58,11 +56,9 @@ class PathCheck {
   std::vector<api::Blocker> find_fallbacks() const;
   bool is_failure(wire::FormatSet answering_formats) const;
   bool can_probe(const std::string& name) const;
-  bool can_echo(const Pair& pair) const;
   std::map<std::string, schema::RemoteResult> run_echo_commands(
       const std::map<std::string, schema::Command>& commands, Clock::duration timeout,
       const std::function<bool()>& is_cancelled);
-  void add_pairs_without_echo();
   void echo_untested_hosts(Clock::duration timeout, const std::function<bool()>& is_cancelled);
   void echo_doubtful_pairs(const std::function<bool()>& is_cancelled);
   std::vector<Failure> probe_doubtful_pairs(const std::function<bool()>& is_cancelled);

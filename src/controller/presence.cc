@@ -3,8 +3,8 @@
 namespace overlay::controller {
 namespace {
 
-/// `report` is a schema::LaggingHost or a schema::HostPresence.
-void set_revisions(HostProgress& progress, const auto& report, uint64_t published_revision) {
+void set_revisions(HostProgress& progress, const schema::LaggingHost& report,
+                   uint64_t published_revision) {
   const auto raise_revision = [&](uint64_t revision) -> uint64_t {
     if (report.sent_revision() == 0) {
       return 0;
@@ -44,10 +44,8 @@ std::optional<Presence::Entry> Presence::find(const std::string& name) const {
     return Entry(member->first, std::move(progress));
   }
   const ReplicaProgress& replica = *entry->second;
-  if (host.session_number() == 0) {
-    set_revisions(progress, host, replica.published_revision);
-  } else if (const auto lagging = replica.lagging_hosts.find(host.session_number());
-             lagging != replica.lagging_hosts.end()) {
+  if (const auto lagging = replica.lagging_hosts.find(host.session_number());
+      lagging != replica.lagging_hosts.end()) {
     set_revisions(progress, lagging->second, replica.published_revision);
   } else {
     progress.applied_revision = progress.saved_revision = progress.settled_revision =

@@ -119,16 +119,8 @@ void record_rejoin(const schema::Hello& hello, Decision& decision) {
   if (!state.rejoined_addresses.contains(hello.address())) {
     decision.change.add_rejoined_addresses(hello.address());
   }
-  // The Hello of release 0.3.0 lists no networks.
-  const auto& listed_vnis = state.inventory.find_host(hello.host_name())->vnis;
-  std::set<uint32_t> vnis;
-  if (!hello.has_armed_moves()) {
-    vnis.insert(listed_vnis.begin(), listed_vnis.end());
-  }
-  for (const schema::Network& network : hello.networks()) {
-    vnis.insert(network.vni());
-  }
-  for (const uint32_t vni : vnis) {
+  for (const schema::Network& held : hello.networks()) {
+    const uint32_t vni = held.vni();
     const auto entry = state.unreported_networks.find(vni);
     if (entry != state.unreported_networks.end() &&
         hello.table_revision() > entry->second.reported_revision() &&
@@ -196,7 +188,7 @@ void recover_unreported_moves(const std::vector<const schema::Hello*>& hellos, D
   ReportsByAddress reports;
   for (const schema::Hello* hello : hellos) {
     record_rejoin(*hello, decision);
-    if (hello->has_armed_moves() && hello->table_revision() != 0) {
+    if (hello->table_revision() != 0) {
       schema::HostProcess& process = processes[hello->address()];
       *process.mutable_armed_moves() = hello->armed_moves();
       *process.mutable_networks() = hello->networks();

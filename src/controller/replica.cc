@@ -117,7 +117,18 @@ void Replica::run(const std::stop_token& stop_token, const std::function<void()>
   }
 }
 
+// This replica's first entry would end such a replica, and its hosts would be refused.
+void Replica::require_supported_replicas() {
+  if (const auto replica_id = ephemeral_store_.find_unsupported_replica()) {
+    throw StoreUnavailable(fmt::format(
+        "replica {} runs release 0.2.0 or 0.3.0; upgrade it to 0.4.0 first", *replica_id));
+  }
+}
+
 void Replica::process_inbox(Inbox& inbox) {
+  if (rejoin_deadline_.load() == Clock::time_point()) {
+    require_supported_replicas();
+  }
   // A batch of VM edits that commits has proven the state current, which saves it the read.
   const bool reads_log =
       (inbox.head_value && !store::ChangeLog::is_head_known(*inbox.head_value, state_.position)) ||
@@ -261,11 +272,9 @@ void Replica::fail_inbox(Inbox& inbox, const std::string& cause) {
 }
 
 void Replica::on_store_failure(const std::string& cause) {
-  const bool is_first_attempt = read_time_ == Clock::time_point();
-  if (is_first_attempt) {
-    read_time_ = Clock::now();
-  }
-  if (is_store_available_.exchange(false) || is_first_attempt) {
+  const bool is_starting = rejoin_deadline_.load() == Clock::time_point();
+  const bool is_new_cause = std::exchange(store_failure_cause_, cause) != cause;
+  if (is_store_available_.exchange(false) || (is_starting && is_new_cause)) {
     spdlog::warn("the store is unavailable: {}", cause);
   }
   may_advance_rollout_ = needs_new_history_ = true;

@@ -84,6 +84,7 @@ class Replica : public HostStreamListener {
   };
 
   void update_inbox(const std::function<void(Inbox&)>& update);
+  void require_supported_replicas();
   void process_inbox(Inbox& inbox);
   /// Completes and removes each of `changes`, unless the store fails. Without `is_state_current`
   /// they must all edit a VM.
@@ -141,6 +142,7 @@ class Replica : public HostStreamListener {
   std::optional<ReplacedState> lost_state_;
   /// The store may have been replaced since this replica last issued a revision or an epoch.
   bool needs_new_history_ = true;
+  std::string store_failure_cause_;
   int64_t etcd_revision_ = 0;
   int64_t compactable_revision_ = 0;
   size_t log_size_since_checkpoint_ = 0;

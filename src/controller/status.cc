@@ -5,6 +5,7 @@
 #include "common/address.h"
 #include "controller/move_admission.h"
 #include "controller/path_evidence.h"
+#include "controller/supported_releases.h"
 #include "controller/waves.h"
 #include "protocol/move_steps.h"
 
@@ -103,6 +104,7 @@ api::HostState make_host_state(const FleetState& state, const Presence& presence
   result.set_highest_stage(get_stage_name(host.highest));
   if (const auto process = state.processes.find(record.name()); process != state.processes.end()) {
     result.set_software_version(process->second.software_version());
+    result.set_error(host.is_managed ? describe_host_refusal(result.software_version()) : "");
   }
   if (const auto progress = presence.find(record.name()); progress != presence.end()) {
     result.set_is_connected(true);

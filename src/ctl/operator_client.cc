@@ -102,6 +102,25 @@ void OperatorClient::connect() {
   channel_ = grpc::CreateCustomChannel(options_.endpoints[replica_index_], credentials_, arguments);
 }
 
+// Release 0.4.0 does not announce its version, but was the first to know this request. Any other
+// failure is left to the call that follows.
+void OperatorClient::check_controller_release(std::chrono::system_clock::time_point deadline) {
+  api::ChangeRequest request;
+  request.mutable_report_inventory();
+  request.set_is_dry_run(true);
+  grpc::ClientContext context;
+  context.set_deadline(deadline);
+  api::ChangeResponse response;
+  if (api::OperatorApi::NewStub(channel_)->MakeChange(&context, request, &response).error_code() ==
+      grpc::INVALID_ARGUMENT) {
+    channel_.reset();
+    throw CallError({grpc::FAILED_PRECONDITION,
+                     fmt::format("controller {} runs release 0.2.0 or 0.3.0; upgrade it to 0.4.0 "
+                                 "first, and use that release's overlayctl meanwhile",
+                                 options_.endpoints[replica_index_])});
+  }
+}
+
 void OperatorClient::select_next_replica() {
   channel_.reset();
   replica_index_ = (replica_index_ + 1) % options_.endpoints.size();
@@ -114,14 +133,15 @@ Response OperatorClient::call(grpc::Status (Stub::*method)(grpc::ClientContext*,
                               bool is_probing) {
   std::map<std::string, std::string> errors;
   do {
-    if (channel_ == nullptr) {
-      connect();
-    }
     grpc::ClientContext context;
     const Clock::time_point start_time = Clock::now();
     context.set_deadline(
         std::chrono::system_clock::now() +
         (is_probing ? attempt_timeout : std::min(attempt_timeout, deadline_ - start_time)));
+    if (channel_ == nullptr) {
+      connect();
+      check_controller_release(context.deadline());
+    }
     Response response;
     const grpc::Status status =
         (*api::OperatorApi::NewStub(channel_).*method)(&context, request, &response);
@@ -164,23 +184,13 @@ Response OperatorClient::call_with_probes(grpc::Status (Stub::*method)(grpc::Cli
   return response;
 }
 
-void OperatorClient::check_capacity(const schema::InventorySpec& spec) {
-  try {
-    call(&Stub::CheckCapacity, inventory::measure_inventory(spec), kShortCallTimeout);
-  } catch (const CallError& error) {
-    // A controller of the previous release.
-    if (error.get_status().error_code() != grpc::UNIMPLEMENTED) {
-      throw;
-    }
-  }
-}
-
 api::ChangeResponse OperatorClient::make_change(api::ChangeRequest request, bool retries_refusal) {
   request.set_request_id(absl::Uniform<uint64_t>(absl::BitGen()));
   const Clock::duration timeout =
       request.edit().has_replace() ? kLongCallTimeout : kShortCallTimeout;
   if (request.edit().has_replace()) {
-    check_capacity(request.edit().replace());
+    call(&Stub::CheckCapacity, inventory::measure_inventory(request.edit().replace()),
+         kShortCallTimeout);
     request.set_knows_all_settings(true);
   }
   while (true) {

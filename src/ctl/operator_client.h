@@ -73,8 +73,8 @@ class OperatorClient {
   Response call_with_probes(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
                                                          Response*),
                             const Request& request);
-  void check_capacity(const schema::InventorySpec& spec);
   void connect();
+  void check_controller_release(std::chrono::system_clock::time_point deadline);
   void select_next_replica();
 
   const ClientOptions options_;

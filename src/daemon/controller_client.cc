@@ -37,6 +37,13 @@ std::chrono::milliseconds compute_link_timeout(std::chrono::steady_clock::time_p
                     kMaxLinkTimeout);
 }
 
+/// Release 0.4.0 does not announce its version, but was the first to issue history IDs.
+bool is_release_supported(const schema::ControllerMessage& first_message) {
+  return !first_message.software_version().empty() ||
+         first_message.assignment().epoch_history_id() != 0 ||
+         first_message.assignment().revision_history_id() != 0;
+}
+
 }  // namespace
 
 void ControllerClient::Link::collect_slow_channel() {
@@ -192,7 +199,11 @@ grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
     context.TryCancel();
   }
   schema::ControllerMessage message;
-  if (stream->Write(hello) && stream->Read(&message)) {
+  const bool has_answered = stream->Write(hello) && stream->Read(&message);
+  const bool is_refused = has_answered && !is_release_supported(message);
+  if (is_refused) {
+    context.TryCancel();
+  } else if (has_answered) {
     lock.lock();
     joined_stream_ = stream.get();
     unsent_messages_.clear();
@@ -212,6 +223,11 @@ grpc::Status ControllerClient::run_stream(const std::string& endpoint) {
   grpc::Status status = stream->Finish();
   if (needs_new_channel) {
     return run_stream(endpoint);
+  }
+  if (is_refused) {
+    return {grpc::StatusCode::UNIMPLEMENTED,
+            "it runs release 0.2.0 or 0.3.0, or has changed nothing since; upgrade the controllers "
+            "through 0.4.0 to " OVERLAY_VERSION " first"};
   }
   if (has_timed_out_) {
     status = {grpc::StatusCode::DEADLINE_EXCEEDED, "no answer in time"};

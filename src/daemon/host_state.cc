@@ -74,11 +74,6 @@ void HostState::on_engine_report(const EngineReport& report) {
   }
 }
 
-bool HostState::is_moving_here(TableSet::VmIdentifier vm) const {
-  const auto entry = tables_.get_vms().find(vm);
-  return entry != tables_.get_vms().end() && entry->second.next_host_address() == address_;
-}
-
 std::optional<SavedState> HostState::start_save() {
   if (pending_save_ || finished_save_.version == version_ || !assignment_ || !tables_.is_loaded()) {
     return std::nullopt;
@@ -134,12 +129,7 @@ schema::HostStatus HostState::get_status() const {
   status.set_applied_revision(applied_revision_);
   status.set_saved_revision(std::min(finished_save_.revision, applied_revision_));
   status.set_settled_revision(std::min(settled_revision_, finished_save_.revision));
-  for (const schema::MoveReport& move : report_.moves) {
-    *status.add_moves() = move;
-    if (is_moving_here({move.vm().vni(), move.vm().mac()})) {
-      *status.add_arrived_vms() = move.vm();
-    }
-  }
+  status.mutable_moves()->Add(report_.moves.begin(), report_.moves.end());
   status.set_open_formats(report_.open_formats);
   status.set_error(save_error_);
   return status;

@@ -93,7 +93,6 @@ class HostState {
   };
 
   void forget_revisions();
-  bool is_moving_here(TableSet::VmIdentifier vm) const;
 
   wire::Ipv4Address address_;
   TableSet tables_;

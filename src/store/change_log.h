@@ -14,10 +14,9 @@
 
 namespace overlay::store {
 
-inline constexpr uint32_t kSchemaVersion = 1;
-/// For an entry that marks the inventory as stale. It ends the replicas of release 0.3.0, whose
-/// `apply` would reset the hosts' stages.
-inline constexpr uint32_t kRecoverySchemaVersion = 2;
+/// Entries of version 1 have the same content. A replica of release 0.2.0 or 0.3.0 exits at an
+/// entry of this version, before it can decide anything.
+inline constexpr uint32_t kSchemaVersion = 2;
 
 /// The store holds data that this program cannot read. Continuing could overwrite it.
 class IncompatibleStore : public std::runtime_error {

@@ -69,6 +69,25 @@ std::string EphemeralStore::get_write_error() const {
   return write_error_;
 }
 
+std::optional<std::string> EphemeralStore::find_unsupported_replica() const {
+  etcd::TxnRequest request;
+  *request.add_success() = make_range(prefix_, get_prefix_end(prefix_));
+  request.mutable_success(0)->mutable_range()->set_keys_only(true);
+  const etcd::TxnResponse response = client_.run_transaction(request);
+  std::map<std::string, bool> has_sequence;
+  for (const etcd::KeyValue& entry : response.responses(0).range().kvs()) {
+    const std::string path = entry.key().substr(prefix_.size());
+    const size_t separator = path.find('/');
+    has_sequence[path.substr(0, separator)] |= path.substr(separator + 1) == kSequenceKey;
+  }
+  for (const auto& [replica_id, is_supported] : has_sequence) {
+    if (!is_supported) {
+      return replica_id;
+    }
+  }
+  return std::nullopt;
+}
+
 void EphemeralStore::on_events(const EtcdWatcher::Events& events, bool is_snapshot) {
   std::vector<Update> updates;
   for (const etcd::Event& event : events) {

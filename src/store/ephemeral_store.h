@@ -40,6 +40,9 @@ class EphemeralStore {
   const std::string& get_replica_id() const { return replica_id_; }
   /// Empty if the last write succeeded. A full etcd still answers reads.
   std::string get_write_error() const;
+  /// The ID of a replica of release 0.2.0 or 0.3.0, which wrote no sequence key. Throws
+  /// StoreUnavailable.
+  std::optional<std::string> find_unsupported_replica() const;
 
  private:
   void on_events(const EtcdWatcher::Events& events, bool is_snapshot);

@@ -67,6 +67,8 @@ class MockHost : public grpc::ClientBidiReactor<schema::HostMessage, schema::Con
     hello.set_build_formats(wire::kAllFormats);
     hello.set_capabilities(wire::kLocalCapabilities);
     hello.set_underlay_mtu(1600);
+    // These hosts send no heartbeats.
+    hello.set_max_silence_ms(std::numeric_limits<int32_t>::max());
     hello.set_table_revision(status_.applied_revision());
     *hello.mutable_saved_assignment() = status_.confirmed_assignment();
     is_writable_ = true;

@@ -13,9 +13,7 @@ from schema import host_api_pb2, tables_pb2
 
 STAGES = ["legacy", "expanded", "switched", "committed", "contracted"]
 VXLAN, GENEVE = 1, 2
-ROUTES_CAPABILITY = 2
-EXEMPT_HOSTS_CAPABILITY = 256
-ECHO_CAPABILITY = 512
+HEARTBEAT_INTERVAL_S = 2
 LANE_COUNT = 16
 INCARNATIONS = itertools.count(1)
 
@@ -24,14 +22,14 @@ def parse_address(text):
     return int(ipaddress.IPv4Address(text))
 
 
-def open_channel(endpoint, directory):
+def open_channel(endpoint, directory, options=()):
     credentials = grpc.ssl_channel_credentials(
         *[(directory / name).read_bytes() for name in ["ca.pem", "key.pem", "certificate.pem"]])
     return grpc.secure_channel(endpoint, credentials, [
         ("grpc.ssl_target_name_override", "overlay-controller"),
         ("grpc.use_local_subchannel_pool", 1), ("grpc.min_reconnect_backoff_ms", 2000),
         ("grpc.keepalive_time_ms", 1000), ("grpc.keepalive_timeout_ms", 2000),
-        ("grpc.http2.max_pings_without_data", 0)])
+        ("grpc.http2.max_pings_without_data", 0), *options])
 
 
 def start_join(channel, messages):
@@ -51,7 +49,7 @@ class MockHost:
         # Each flag, if false, withholds one kind of progress report.
         self.confirms = self.applies = self.saves = self.settles = True
         self.is_hung = False
-        self.capabilities = ROUTES_CAPABILITY | EXEMPT_HOSTS_CAPABILITY | ECHO_CAPABILITY
+        self.software_version = "mock"
         # The formats in which a probe toward each address goes unanswered.
         self.blocked_formats = {}
         self.answer_command = self.answer_probe
@@ -111,15 +109,12 @@ class MockHost:
             self._outgoing.put(host_api_pb2.HostMessage(status=self.status))
 
     def report_move(self, vm_name, progress):
-        """`progress` is "arrived", "retired" or "granted". Release 0.2.0 reports only the first."""
+        """`progress` is "arrived", "retired" or "granted"."""
         with self.cluster.lock:
             vm = self.find_vm(vm_name)
             key = {"vni": vm.vni, "mac": vm.mac}
             del self.status.moves[:]
-            if self.capabilities & ROUTES_CAPABILITY:
-                self.status.moves.add(vm=key, progress=f"MOVE_PROGRESS_{progress.upper()}")
-            else:
-                self.status.arrived_vms.add(**key)
+            self.status.moves.add(vm=key, progress=f"MOVE_PROGRESS_{progress.upper()}")
             self.update()
 
     def send_telemetry(self, peers=(), **counters):
@@ -146,8 +141,6 @@ class MockHost:
                                | peer.blocked_formats.get(self.address, 0))
             is_asked = (peer.address in command.peer_addresses if command.peer_addresses
                         else not command.is_shared or self.address < peer.address)
-            if not peer.capabilities & ECHO_CAPABILITY:
-                blocked_formats = VXLAN | GENEVE
             if is_asked and peer is not self and blocked_formats & 1 << command.format:
                 silent_peers[peer.address] = (VXLAN | GENEVE) & ~blocked_formats
         return host_api_pb2.CommandResult(reachability={"answering_formats": silent_peers})
@@ -155,9 +148,21 @@ class MockHost:
     def make_hello(self, incarnation):
         return host_api_pb2.HostMessage(hello={
             "api_version": 1, "host_name": self.name, "address": self.address,
-            "incarnation": incarnation, "build_formats": self.formats, "software_version": "mock",
-            "saved_assignment": self.assignment, "underlay_mtu": self.underlay_mtu,
-            "table_revision": self.revision, "capabilities": self.capabilities})
+            "incarnation": incarnation, "build_formats": self.formats,
+            "software_version": self.software_version, "saved_assignment": self.assignment,
+            "underlay_mtu": self.underlay_mtu, "table_revision": self.revision,
+            "networks": self.networks.values(),
+            "armed_moves": {"vms": [vm for vm in self.vms.values() if vm.next_host_address]}})
+
+    def _iterate_messages(self, outgoing):
+        while True:
+            try:
+                if (message := outgoing.get(timeout=HEARTBEAT_INTERVAL_S)) is None:
+                    return
+                yield message
+            except queue.Empty:
+                if not self.is_hung:
+                    yield host_api_pb2.HostMessage()
 
     def _run(self, incarnation):
         for endpoint in itertools.cycle(self.endpoints):
@@ -167,7 +172,7 @@ class MockHost:
                         return
                     self._outgoing = queue.Queue()
                     self._outgoing.put(self.make_hello(incarnation))
-                    self._call = start_join(channel, iter(self._outgoing.get, None))
+                    self._call = start_join(channel, self._iterate_messages(self._outgoing))
                 try:
                     for message in self._call:
                         with self.cluster.lock:
@@ -193,9 +198,7 @@ class MockHost:
             self.assignment = message.assignment
             self.assignments.append(STAGES[message.assignment.stage])
         if message.HasField("command"):
-            is_ping = message.command.WhichOneof("kind") is None
-            result = host_api_pb2.CommandResult() if is_ping else self.answer_command(
-                message.command)
+            result = self.answer_command(message.command)
             result.id = message.command.id
             self._outgoing.put(host_api_pb2.HostMessage(result=result))
         self.update()

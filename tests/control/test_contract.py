@@ -11,14 +11,6 @@ def block_formats(cluster, sources, destinations, formats=GENEVE):
             cluster.hosts[name].address: formats for name in destinations}
 
 
-def restart_without_capabilities(host):
-    update_count = len(host.updates)
-    host.stop()
-    host.capabilities = 0
-    host.start()
-    wait_until(lambda: len(host.updates) > update_count)
-
-
 def get_stage_set(cluster):
     return set(cluster.get_stages().values())
 
@@ -53,12 +45,13 @@ def test_one_dead_lane_does_not_hold_the_fleet(cluster):
 
     def answer_without_first_lane(command):
         result = host.answer_probe(command)
+        # An unanswered echo makes the controller probe the pair.
+        if command.HasField("reachability"):
+            result.reachability.answering_formats[cluster.hosts["h3"].address] = VXLAN
         for peer in result.peers:
             peer.paths[1].path_mtu = 0
         return result
 
-    # Release 0.2.0 runs only the full probe.
-    restart_without_capabilities(host)
     host.answer_command = answer_without_first_lane
     cluster.run_ctl("stage", "contracted", "--all", "--wait")
 
@@ -134,8 +127,7 @@ def test_rollback_leaves_a_pair_that_needs_the_new_format_at_switched(cluster, c
     assert get_stage_set(cluster) == {command[1]}
 
 
-def test_rollback_of_one_host_checks_both_directions_with_release_0_2_0(cluster):
-    restart_without_capabilities(cluster.hosts["h2"])
+def test_rollback_of_one_host_checks_both_directions(cluster):
     cluster.run_ctl("stage", "switched", "--all", "--wait")
     block_formats(cluster, ["h2"], ["h3"], VXLAN)
     cluster.run_ctl("stage", "legacy", "--hosts", "h1", "--wait")

@@ -1,7 +1,7 @@
 """Unmanaged hosts in preflight, and exempt ones, which keep the old format for good."""
 import grpc
 from control_cluster import wait_until
-from mock_host import GENEVE, VXLAN, parse_address
+from mock_host import GENEVE, parse_address
 
 
 def add_gateway(cluster, kind):
@@ -57,14 +57,3 @@ def test_build_without_the_old_format_stays_out_of_the_exempt_networks(cluster):
     member = restart_host(cluster, "h1", GENEVE)
     wait_until(lambda: member.error and member.error[0] == grpc.StatusCode.FAILED_PRECONDITION)
     assert "lacks VXLAN" in member.error[1]
-
-
-def test_previous_release_cannot_serve_an_exempt_host(cluster):
-    add_gateway(cluster, "--unmanaged")
-    host = cluster.hosts["h2"]
-    host.capabilities = 0
-    update_count = len(host.updates)
-    restart_host(cluster, "h2", VXLAN | GENEVE)
-    wait_until(lambda: len(host.updates) > update_count)
-    assert "predates exempt hosts" in cluster.run_ctl(
-        "host", "set", "gateway", "--exempt", "true", status=3)

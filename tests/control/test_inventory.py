@@ -181,24 +181,12 @@ def test_absent_old_host_blocks_a_move_unless_it_is_forced(cluster):
     cluster.run_ctl("wait", "--moves", "--connected")
 
 
-def test_live_move_is_refused_until_the_hosts_of_its_network_use_routes(cluster):
-    old_release = cluster.hosts["h2"]
-    old_release.stop()
-    old_release.capabilities = 0
-    count = len(old_release.updates)
-    old_release.start()
-    wait_until(lambda: len(old_release.updates) > count)
-    assert "0.3.0 or later on 1 host (h2)" in cluster.run_ctl("vm", "move", "p1", "h3", status=3)
-    cluster.run_ctl("vm", "move", "p1", "h3", "--cold", "--wait")
-
-
 def test_move_without_an_epoch_ends_once_every_host_has_drained(cluster):
-    """An open move of release 0.2.0 has none, like one from an unmanaged host."""
+    """A move from an unmanaged host has none."""
     cluster.run_ctl("host", "unmanage", "h1", "--wait")
     cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
     assert cluster.hosts["h2"].find_vm("p1").next_epoch == 0
     cluster.hosts["h2"].update(settles=False)
-    cluster.hosts["h3"].capabilities = 0
     cluster.hosts["h3"].report_move("p1", "arrived")
     assert "h2 (" in cluster.run_ctl("wait", "--moves", "--timeout", 1, status=4)
     assert get_locations(cluster, "h3", "p1") == (3, 0, 1)

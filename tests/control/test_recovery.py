@@ -90,28 +90,31 @@ def restore_until_stale(cluster):
                and not status["is_recovering"])
 
 
-def test_recovery_ends_replicas_that_read_only_schema_version_1(cluster):
+def test_every_entry_ends_replicas_that_read_only_schema_version_1(cluster):
     def list_versions():
         entries = json.loads(cluster.run_etcdctl("get", "/overlay/log/", "--prefix", "-w", "json"))
         # schema_version is the first field of a LogEntry.
         return {base64.b64decode(entry["value"])[1] for entry in entries["kvs"]}
 
-    cluster.save_backup()
-    cluster.run_ctl("vm", "set-tags", "v1", 66, "--wait")
-    assert list_versions() == {1}
-    restore_until_stale(cluster)
-    assert list_versions() == {1, 2}
+    assert list_versions() == {2}
 
 
 def test_move_of_the_backup_that_no_host_reports_on_needs_force(cluster):
-    cluster.run_ctl("vm", "move", "v1", "h3", "--wait")
+    cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
     cluster.save_backup()
     cluster.run_ctl("vm", "set-tags", "v2", 66, "--wait")
     current_inventory = save_export(cluster)
-    restore_until_stale(cluster)
-    assert "vm 'v1': at the backup it was moving from host 'h1'" in cluster.run_ctl(
-        "apply", current_inventory, "--timeout", 3, status=3)
-    cluster.run_ctl("apply", current_inventory, "--force", "--wait")
+    members = ["h1", "h2", "h3"]
+    for name in members:
+        cluster.hosts[name].stop()
+    cluster.restore_backup()
+    wait_until(lambda: (status := cluster.get_status())["is_inventory_stale"]
+               and status["absent_hosts"] == members)
+    assert "vm 'p1': at the backup it was moving from host 'h1'" in cluster.run_ctl(
+        "apply", current_inventory, "--timeout", 10, status=3)
+    cluster.run_ctl("apply", current_inventory, "--force")
+    start_hosts(cluster, *members)
+    cluster.run_ctl("wait")
 
 
 def test_recovery_reuses_a_vni_once_its_hosts_have_shown_newer_tables(cluster):
@@ -130,18 +133,6 @@ def test_recovery_reuses_a_vni_once_its_hosts_have_shown_newer_tables(cluster):
     cluster.run_ctl("apply", current_inventory, "--wait")
 
 
-def report_moves_in_hello(host):
-    """Like overlayd, unlike release 0.3.0 and the plain mock."""
-    def make_hello(incarnation, make_plain_hello=host.make_hello):
-        message = make_plain_hello(incarnation)
-        message.hello.networks.extend(host.networks.values())
-        message.hello.armed_moves.SetInParent()
-        message.hello.armed_moves.vms.extend(vm for vm in host.vms.values() if vm.next_host_address)
-        return message
-
-    host.make_hello = make_hello
-
-
 @pytest.mark.parametrize("is_move_over", [False, True])
 def test_hosts_that_rejoin_after_the_recovery_decide_on_a_move(cluster, is_move_over):
     hosts = cluster.hosts
@@ -153,7 +144,6 @@ def test_hosts_that_rejoin_after_the_recovery_decide_on_a_move(cluster, is_move_
             cluster.run_ctl("vm", "move", "p1", "h3", "--cold")
             wait_until(lambda: not hosts["h2"].find_vm("p1").next_host_address)
         hosts[name].stop()
-        report_moves_in_hello(hosts[name])
     export_path = save_export(cluster)
     cluster.restore_backup()
     wait_until(lambda: (status := cluster.get_status())["is_inventory_stale"]
@@ -169,8 +159,6 @@ def test_hosts_that_rejoin_after_the_recovery_decide_on_a_move(cluster, is_move_
 
 def recover_without_hosts(cluster):
     """Restores the backup and applies the current export, while h1 to h3 are stopped."""
-    for name in ("h1", "h2", "h3"):
-        report_moves_in_hello(cluster.hosts[name])
     export_path = save_export(cluster)
     cluster.restore_backup()
     wait_until(lambda: (status := cluster.get_status())["is_inventory_stale"]

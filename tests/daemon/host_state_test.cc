@@ -184,7 +184,7 @@ TEST(HostStateTest, SettlingHoldsSettledRevisionAndAnArrivalIsReported) {
   state.on_engine_report({.is_hand_back_pending = true, .moves = {schema::MoveReport()}});
   EXPECT_EQ(state.get_status().applied_revision(), 11U);
   EXPECT_EQ(state.get_status().settled_revision(), 10U);
-  EXPECT_EQ(state.get_status().arrived_vms_size(), 1);
+  EXPECT_EQ(state.get_status().moves_size(), 1);
 
   vm.clear_next_host_address();
   state.on_controller_message(delta);
@@ -192,7 +192,7 @@ TEST(HostStateTest, SettlingHoldsSettledRevisionAndAnArrivalIsReported) {
   EXPECT_EQ(state.get_status().settled_revision(), 10U) << "revision 11 is not saved";
   complete_save(state);
   EXPECT_EQ(state.get_status().settled_revision(), 11U);
-  EXPECT_EQ(state.get_status().arrived_vms_size(), 0);
+  EXPECT_EQ(state.get_status().moves_size(), 0);
 }
 
 TEST(TableSetTest, RemovalsPrecedeAdditionsAndSnapshotReplacesAll) {

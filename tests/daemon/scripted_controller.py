@@ -37,6 +37,7 @@ class ScriptedController:
         self.credentials = grpc.ssl_server_credentials([(key, certificate)], certificate, True)
         self.tables = tables_pb2.TableUpdate(revision=1, is_snapshot=True)
         self.assignment = tables_pb2.Assignment(epoch=1)
+        self.software_version = "scripted"
         self.refusal = None
         self.sessions = {}
         self.join_count = 0
@@ -64,7 +65,8 @@ class ScriptedController:
         if self.refusal:
             context.abort(*self.refusal)
         self.sessions[session.hello.host_name] = session
-        session.send_message(tables=self.tables, assignment=self.assignment)
+        session.send_message(tables=self.tables, assignment=self.assignment,
+                             software_version=self.software_version)
         threading.Thread(target=session.read_messages, args=[messages], daemon=True).start()
         yield from iter(session.answers.get, None)
 

@@ -44,6 +44,16 @@ def test_refused_build_exits_with_the_reason(fleet):
     assert "refused this build: the rollout is finalized" in process.read_log()
 
 
+def test_controller_without_a_version_or_a_history_id_is_refused_by_name(fleet):
+    fleet.controller.software_version = ""
+    process = fleet.add_host().launch_process()
+    wait_until(lambda: "it runs release 0.2.0 or 0.3.0" in process.read_log())
+    assert "joined controller" not in process.read_log()
+    # Release 0.4.0 has only the ID.
+    fleet.controller.assignment.epoch_history_id = 7
+    process.wait_until_ready()
+
+
 def test_live_host_keeps_forwarding_if_its_build_is_refused(fleet):
     first, second = fleet.start_pair()
     fleet.controller.refusal = (grpc.StatusCode.FAILED_PRECONDITION, "an exempt peer")

@@ -1,0 +1,20 @@
+// Releases 0.2.0 and 0.3.0 must upgrade through 0.4.0. Their programs are refused by name.
+#pragma once
+
+#include <grpcpp/server_context.h>
+
+#include <string>
+
+#include "schema/operator_api.pb.h"
+
+namespace overlay::controller {
+
+/// Empty if a host whose overlayd has `software_version` may join.
+std::string describe_host_refusal(const std::string& software_version);
+
+/// Throws inventory::RequestError for an `apply` of their overlayctl. Its other requests equal
+/// those of release 0.4.0.
+void check_client_release(const grpc::ServerContext& context,
+                          const schema::v1::ChangeRequest& request);
+
+}  // namespace overlay::controller
