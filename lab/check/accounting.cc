@@ -283,6 +283,10 @@ class MissingFrame {
 
   rule::Location get_location_after(const Track& track) const {
     rule::Location location = {track.destination_host, get_arrival_time(track), track.source_host};
+    location.is_numbered =
+        (track.format == kGeneve && channel_.has_loss_repair) ||
+        (history_.may_run_previous_release(track.source_host, location.arrival_time) &&
+         history_.may_run_previous_release(track.destination_host, location.arrival_time));
     const Nanoseconds arrival_time = location.arrival_time.start;
     for (const PairFault& fault : history_.pair_faults) {
       const Interval transit = {std::max(send_time_.start, arrival_time - fault.delay),

@@ -87,19 +87,15 @@ void check_ring_progress(const Run& run, const Channel& channel, Findings& findi
   }
 }
 
-/// A host that is ever unmanaged counts as adopted at all other times, and Linux receives its
-/// VXLAN.
-bool may_read_numbers(const History& history, const NumberedPackets& packets) {
+/// Only release 0.4.0 writes and asks for such numbers. A host that is ever unmanaged counts as
+/// adopted at all other times, and Linux receives its VXLAN.
+bool may_have_numbers(const History& history, const NumberedPackets& packets) {
   const uint32_t host = packets.destination_host;
-  if (host == kNoIndex) {
-    return false;
-  }
   // A grant that announced numbers outlives the process that gave it.
   const Interval grant_window = packets.interval.widen(kLeaseDuration + kMaxPacketLifetime, 0);
-  if (std::ranges::none_of(history.hosts[host].is_previous_release,
-                           [&](const Period<bool>& period) {
-                             return !period.value && period.interval.overlaps(grant_window);
-                           })) {
+  if (host == kNoIndex || packets.source_host == kNoIndex ||
+      !history.may_run_previous_release(packets.source_host, packets.interval) ||
+      !history.may_run_previous_release(host, grant_window)) {
     return false;
   }
   return !history.may_be_unmanaged(host, {-kNever, kNever}) ||
@@ -110,11 +106,10 @@ bool may_read_numbers(const History& history, const NumberedPackets& packets) {
 
 void check_reserved_bits(const Run& run, Findings& findings) {
   for (const NumberedPackets& packets : run.evidence.numbered_packets) {
-    if (!may_read_numbers(run.history, packets)) {
+    if (!may_have_numbers(run.history, packets)) {
       findings.add_violation(kCorrupted, packets.count, packets.interval.start, [&] {
         return fmt::format(
-            "{} packets had reserved bits set toward an unmanaged or adopted host, or one of the "
-            "previous release",
+            "{} packets had reserved bits set, other than between managed hosts of release 0.4.0",
             packets.count);
       });
     }

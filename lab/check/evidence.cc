@@ -159,7 +159,8 @@ void Evidence::add_wire_record(const records::WireRecord& record) {
   control_packet_count += record.control_packet_count();
   malformed_packet_count += record.malformed_packet_count();
   for (const records::NumberedPackets& packets : record.numbered_packets()) {
-    numbered_packets.push_back({find_host(packets.destination_address()),
+    numbered_packets.push_back({find_host(packets.source_address()),
+                                find_host(packets.destination_address()),
                                 packets.is_geneve() ? kGeneve : kVxlan,
                                 {packets.first_ns(), packets.last_ns()},
                                 packets.count()});

@@ -104,6 +104,7 @@ struct PathSpan {
 /// Packets with a sequence number in bits that RFC 7348 and RFC 8926 reserve.
 struct NumberedPackets {
   /// kNoIndex for an address that is no host's.
+  uint32_t source_host;
   uint32_t destination_host;
   Format format;
   Interval interval;

@@ -214,6 +214,11 @@ struct History {
   bool may_be_unmanaged(uint32_t host, const Interval& interval) const {
     return may_run(host, interval, [](Build build) { return build == Build::kUnmanaged; });
   }
+  bool may_run_previous_release(uint32_t host, const Interval& interval) const {
+    return std::ranges::any_of(hosts[host].is_previous_release, [&](const Period<bool>& period) {
+      return period.value && period.interval.overlaps(interval);
+    });
+  }
   bool may_have_format(uint32_t host, Format format, const Interval& interval) const {
     return may_run(host, interval, [&](Build build) { return has_format(build, format); });
   }

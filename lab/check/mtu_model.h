@@ -41,7 +41,8 @@ class MtuModel {
 inline uint32_t get_tunnel_overhead(const Channel& channel, Format format, size_t tag_count) {
   constexpr uint32_t kBaseOverhead = 20 + 8 + 8;
   return kBaseOverhead + channel.get_link_header_size() +
-         (format == kGeneve && tag_count > 0 ? 4 + 4 * tag_count : 0);
+         (format == kGeneve && tag_count > 0 ? 4 + 4 * tag_count : 0) +
+         (format == kGeneve && channel.has_loss_repair ? 12 : 0);
 }
 
 inline uint32_t get_ip_size(const Channel& channel, uint32_t sequence) {

@@ -101,7 +101,7 @@ std::optional<TunnelPacket> parse_tunnel_packet(Bytes payload, bool is_geneve) {
     return std::nullopt;
   }
   TunnelPacket packet = {.vni = load_big_endian<uint32_t>(&payload[4]) >> 8};
-  // Only a tenant frame's sequence number, which is never 0, may use reserved bits.
+  // Only release 0.4.0 may use reserved bits: for a tenant frame's number, which is never 0.
   const bool is_numbered = packet.vni != kManagementVni && ((payload[1] & 0x1F) | payload[7]) != 0;
   packet.is_numbered = is_numbered;
   const auto first_word =
@@ -129,7 +129,7 @@ std::optional<TunnelPacket> parse_tunnel_packet(Bytes payload, bool is_geneve) {
   return packet;
 }
 
-/// The layout is that of docs/protocol.md.
+/// Only release 0.4.0 sends segments. The message's layout is that of docs/protocol.md.
 std::optional<records::Segment> parse_segment(Bytes control_frame) {
   constexpr uint8_t kSegmentType = 72;
   constexpr size_t kTypeOffset = 15;
@@ -323,9 +323,10 @@ class WireRecorder::Implementation {
   }
 
   void record_numbered_packet(const PathKey& path, Nanoseconds time) {
-    records::NumberedPackets& packets =
-        numbered_packets_[{path.destination_address, path.is_geneve, time / traffic::kSecond}];
+    records::NumberedPackets& packets = numbered_packets_[{
+        path.source_address, path.destination_address, path.is_geneve, time / traffic::kSecond}];
     if (packets.count() == 0) {
+      packets.set_source_address(path.source_address);
       packets.set_destination_address(path.destination_address);
       packets.set_is_geneve(path.is_geneve);
       packets.set_first_ns(time);
@@ -386,7 +387,7 @@ class WireRecorder::Implementation {
   absl::flat_hash_map<PathKey, std::vector<uint8_t>> partial_payloads_;
   absl::flat_hash_map<PathKey, std::vector<records::MtuSpan>> mtu_spans_;
   /// By destination address, whether the format is Geneve, and second.
-  absl::flat_hash_map<std::tuple<uint32_t, bool, int64_t>, records::NumberedPackets>
+  absl::flat_hash_map<std::tuple<uint32_t, uint32_t, bool, int64_t>, records::NumberedPackets>
       numbered_packets_;
   std::deque<std::vector<uint32_t>> tag_lists_;
   std::deque<records::LaterFragment> later_fragments_;

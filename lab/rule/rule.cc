@@ -363,6 +363,27 @@ bool was_fenced_for_good(const FaultLog& log, const Copy& copy, const Location& 
           std::ranges::any_of(sender_faults, is_early_crash));
 }
 
+/// True if a numbered copy arrived while an earlier frame of its path could be missing: a fault had
+/// dropped or overtaken packets, or one of the two hosts had lost its position.
+bool may_wait_behind_gap(const FaultLog& log, const Location& location) {
+  if (!location.is_numbered || !location.previous_host) {
+    return false;
+  }
+  const Interval& arrival = location.arrival_time;
+  const Interval recent = arrival.widen(kMaxFaultMemory, 0);
+  FaultList faults;
+  log.list_link_faults(*location.previous_host, location.host, recent, faults);
+  log.list_host_faults(*location.previous_host, recent, faults);
+  log.list_host_faults(location.host, recent, faults);
+  return std::ranges::any_of(faults, [&](const Fault& fault) {
+    // Packets overtake each other only once a delay has ended.
+    const Nanoseconds start =
+        fault.effect == Effect::kLatency ? fault.interval.end : fault.interval.start;
+    return fault.effect != Effect::kInterruption && start <= arrival.end &&
+           arrival.start <= get_affected_time(fault).widen(0, kGapTimeout).end;
+  });
+}
+
 std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Copy& copy,
                                                    const Location& location) {
   if (const auto& fault = location.overtaking; fault && was_fenced_for_good(log, copy, location)) {
@@ -394,7 +415,7 @@ std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Co
 
   // Behind a gap in its path's sequence numbers, a frame also waits for its previous hop.
   Interval crash_window = stay;
-  if (location.previous_host) {
+  if (may_wait_behind_gap(log, location)) {
     crash_window.end =
         std::max(stay.end, std::min({find_latest_departure(way.list_faults()),
                                      arrival.end + kGapTimeout, location.departure_time}));

@@ -70,6 +70,8 @@ struct Location {
   std::optional<Fault> overtaking = std::nullopt;
   /// It was no longer there at this time, because a later frame of its flow had left.
   Nanoseconds departure_time = kNever;
+  /// It came with a sequence number, and so waits for the earlier frames of its path.
+  bool is_numbered = false;
 };
 
 /// By how much a copy that arrived at `arrival_time` was late. Not above 0 if it was on time.

@@ -69,6 +69,8 @@ struct Channel {
   std::array<uint16_t, wire::kMaxVlanTagCount> vlan_ids = {};
   /// Takes `sizes` in order instead of at random.
   bool is_sweep = false;
+  /// The setting of its network.
+  bool has_loss_repair = false;
   bool has_skewed_flows = false;
   bool has_jitter = false;
   bool is_latency_sampled = false;

@@ -33,7 +33,7 @@ void add_host(Plan& plan, const Json& host) {
 
 void add_network(Plan& plan, const Json& network) {
   reject_unknown_keys(network, "a network",
-                      {"name", "vni", "rules", "default_deny", "omit_tags_to_fit"});
+                      {"name", "vni", "rules", "default_deny", "omit_tags_to_fit", "loss_repair"});
   std::vector<Rule> rules;
   for (const Json& rule : network.value("rules", Json::array())) {
     reject_unknown_keys(rule, "a rule", {"source_tag", "destination_tag", "allow"});
@@ -43,7 +43,8 @@ void add_network(Plan& plan, const Json& network) {
   plan.network_names.add_name(network.at("name"));
   plan.networks.push_back({network.at("name"), network.at("vni"), std::move(rules),
                            network.value("default_deny", false),
-                           network.value("omit_tags_to_fit", false)});
+                           network.value("omit_tags_to_fit", false),
+                           network.value("loss_repair", false)});
 }
 
 void add_vm(Plan& plan, const Json& vm) {

@@ -34,6 +34,7 @@ struct Network {
   std::vector<Rule> rules;
   bool is_default_deny;
   bool omits_tags_to_fit;
+  bool has_loss_repair;
   std::vector<uint32_t> vms;
 };
 

@@ -104,6 +104,7 @@ uint64_t select_spoofed_mac(const Plan& plan, const Channel& channel) {
 void add_channel(Plan& plan, Channel channel, uint32_t address_pair, double fps) {
   Vm& source = plan.vms[channel.source_vm];
   channel.index = plan.channels.size();
+  channel.has_loss_repair = plan.networks[source.network].has_loss_repair;
   channel.seed = mix_bits(mix_bits(plan.seed) + channel.index + 1);
   channel.min_frame_size = get_min_frame_size(channel.kind) + channel.get_vlan_size();
   channel.burst_interval_ns = channel.burst_size * 1e9 / fps;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "controller/exempt_hosts.h"
+#include "controller/loss_repair_hosts.h"
 #include "controller/memory_budget.h"
 #include "controller/move_admission.h"
 #include "controller/mtu_check.h"
@@ -61,6 +62,8 @@ inventory::AddressSet find_edited_hosts(const inventory::Inventory& inventory,
     *rewrite.add_vms() = inventory::get_vm(inventory, edit.set_vm_options().name());
   } else if (edit.has_set_omit_tags_to_fit()) {
     *rewrite.add_networks() = inventory.find_network(edit.set_omit_tags_to_fit().name())->network;
+  } else if (edit.has_set_loss_repair()) {
+    *rewrite.add_networks() = inventory.find_network(edit.set_loss_repair().name())->network;
   } else if (edit.has_set_managed() || edit.has_set_exempt()) {
     const auto& flag = edit.has_set_managed() ? edit.set_managed() : edit.set_exempt();
     *rewrite.add_hosts() = inventory::get_host(inventory, flag.name()).host;
@@ -370,6 +373,9 @@ class CommandHandler {
         check_cancellations(state_.inventory, presence_, change);
       }
       require_acceptance(check_change_mtu(state_, change));
+      for (std::string& warning : list_loss_repair_warnings(state_, change)) {
+        response_.add_warnings(std::move(warning));
+      }
     }
     for (const std::string& name : change.removed_hosts()) {
       decision_.rollout.edit().remove_host(name);

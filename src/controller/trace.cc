@@ -69,7 +69,8 @@ std::string build_frame(const schema::Vm& source, const schema::Vm& destination,
 }
 
 /// `tag_count` is the number of tags that a frame of the largest size carries.
-void add_report(const schema::TraceReport& report, size_t tag_count, api::TraceResponse& response) {
+void add_report(const schema::TraceReport& report, size_t tag_count, bool has_loss_repair,
+                api::TraceResponse& response) {
   const std::string remote_delivery = report.peer().is_unreachable() ? "unreachable" : "forwarded";
   const std::string delivery = report.is_local() ? "local" : remote_delivery;
   response.set_verdict(report.drop_reason().empty() ? delivery : report.drop_reason());
@@ -92,8 +93,8 @@ void add_report(const schema::TraceReport& report, size_t tag_count, api::TraceR
       (report.outer_source_port() - wire::kFirstLanePort) % wire::kLaneCount;
   for (const schema::PathReport& path : report.peer().paths()) {
     if (path.lane() == port_index && path.is_current() && path.format() < wire::kFormatCount) {
-      const uint32_t overhead =
-          inventory::get_overhead(static_cast<wire::Format>(path.format()), tag_count);
+      const uint32_t overhead = inventory::get_overhead(static_cast<wire::Format>(path.format()),
+                                                        tag_count, has_loss_repair);
       response.set_format(get_format_name(path.format()));
       response.set_path_mtu(path.path_mtu());
       response.set_inner_mtu(std::max(path.path_mtu(), overhead) - overhead);
@@ -117,6 +118,7 @@ api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request)
   api::TraceResponse response;
   schema::Command command;
   size_t tag_count = 0;
+  bool has_loss_repair = false;
   bool is_destination_managed = false;
   replica.read_state([&](const FleetState& state) {
     const schema::Vm& source = inventory::get_vm(state.inventory, request.source_vm());
@@ -135,6 +137,7 @@ api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request)
     response.set_are_replies_denied(
         !datapath::Policy(network).allows(get_tags(destination), get_tags(source)));
     tag_count = network.omit_tags_to_fit() ? 0 : source.tags_size();
+    has_loss_repair = network.loss_repair();
     bool is_non_ip = false;
     command.mutable_trace()->mutable_source()->set_vni(source.vni());
     command.mutable_trace()->mutable_source()->set_mac(source.mac());
@@ -156,7 +159,7 @@ api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request)
     throw RequestError(RequestError::kRefused,
                        fmt::format("host '{}': {}", host_name, result.error()));
   }
-  add_report(result.trace(), tag_count, response);
+  add_report(result.trace(), tag_count, has_loss_repair, response);
   if (response.verdict() == "forwarded" && is_destination_managed) {
     const std::string fault =
         find_destination_fault(*replica.get_directory().get_presence(), response.destination_host(),

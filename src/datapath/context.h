@@ -9,12 +9,12 @@
 #include "datapath/fragment_cache.h"
 #include "datapath/header_log.h"
 #include "datapath/hold_pool.h"
+#include "datapath/option_usage.h"
 #include "datapath/sent_frames.h"
 #include "protocol/control_budget.h"
 #include "protocol/lane_record.h"
 #include "protocol/round_trip.h"
 #include "protocol/send_policy.h"
-#include "wire/sequence_number.h"
 
 namespace overlay::datapath {
 
@@ -64,11 +64,6 @@ struct Context {
   /// Never yields the same time twice, so times also order events.
   void update_time() { now = std::max(clock.now(), now + protocol::Duration(1)); }
 
-  /// Linux drops numbered VXLAN packets, so a host whose kernel may receive them asks for none.
-  wire::CapabilitySet get_sequence_capabilities() const {
-    return wire::to_set(wire::Capability::kGeneveSequenceNumbers) |
-           (config.shares_kernel_port ? 0 : wire::to_set(wire::Capability::kVxlanSequenceNumbers));
-  }
   uint16_t get_link_mtu() const { return config.underlay_mtu; }
   /// The sum over the formats of the counters that begin with `first`.
   uint64_t sum_format_counters(Counter first) const {
@@ -76,10 +71,11 @@ struct Context {
   }
 
   EngineConfig config;
-  /// Those in which received packets can have sequence numbers.
-  const wire::FormatSet numbered_formats = wire::get_numbered_formats(get_sequence_capabilities());
   Clock& clock;
   protocol::Time now = protocol::kDistantPast;
+  /// The frames being received were held behind a gap, while a later one of their path was
+  /// delivered.
+  bool is_overtaken = false;
   protocol::SendPolicy policy;
   /// The new format may be used soon, so TCP connections must already leave room for its header.
   bool clamps_mss = false;
@@ -96,6 +92,7 @@ struct Context {
   std::shared_ptr<const ReleaseSchedule> release_schedule;
   protocol::HostRoundTrip round_trip;
   Counters counters = {};
+  OptionUsage option_usage;
   HoldPool hold_pool;
   HeaderRecordPool header_records;
   SentFrames sent_frames;

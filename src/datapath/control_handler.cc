@@ -49,7 +49,7 @@ TooBigSignal make_too_big_signal(const UplinkError& error, const wire::TunnelHea
 
 ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
                                Tables& tables, Moves& moves, protocol::Responder& responder,
-                               FencedFrames& fenced_frames, ReorderBuffer& reorder_buffer,
+                               FencedFrames& fenced_frames, RepairReceiver& repair_receiver,
                                EngineObserver& observer)
     : context_(context),
       transmitter_(transmitter),
@@ -58,11 +58,10 @@ ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplin
       moves_(moves),
       responder_(responder),
       fenced_frames_(fenced_frames),
-      reorder_buffer_(reorder_buffer),
+      repair_receiver_(repair_receiver),
       observer_(observer) {
-  register_handler(protocol::kRetransmissionRequest, MessageRole::kNotice, reorder_buffer_);
-  register_handler(protocol::kRetransmissionEnd, MessageRole::kRequest, reorder_buffer_);
-  register_handler(protocol::kRetransmissionSegment, MessageRole::kRequest, reorder_buffer_);
+  register_handler(protocol::kRetransmissionRequest, MessageRole::kNotice, repair_receiver_);
+  register_handler(protocol::kRetransmissionEnd, MessageRole::kRequest, repair_receiver_);
   register_handler(protocol::kPathFenceRequest, MessageRole::kRequest, fences_);
   register_handler(protocol::kPathFenceReply, MessageRole::kReply, fences_);
   register_handler(protocol::kEpochFenceRequest, MessageRole::kRequest, fences_);
@@ -186,8 +185,8 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     return;
   }
   if (request.type == MessageType::kMarker &&
-      !reorder_buffer_.admit_marker(peer, packet, request,
-                                    responder_.accepts(peer.get_inbound(), packet.format))) {
+      !repair_receiver_.admit_marker(peer, packet, request,
+                                     responder_.accepts(peer.get_inbound(), packet.format))) {
     return;
   }
   const EngineConfig& config = context_.config;
@@ -286,7 +285,7 @@ bool ControlHandler::have_all_workers_read(protocol::Time time) const {
 void ControlHandler::release_take_over_requests() {
   for (; !requested_reads_.empty() && is_backlog_read(requested_reads_.front().backlog_token);
        requested_reads_.pop_front()) {
-    reorder_buffer_.abandon_gaps(requested_reads_.front().source);
+    repair_receiver_.abandon_gaps(requested_reads_.front().source);
     publish_read_time(requested_reads_.front().time);
   }
   for (; !take_over_requests_.empty(); take_over_requests_.pop_front()) {
@@ -337,7 +336,7 @@ bool ControlHandler::has_uplink_overflowed() {
 }
 
 void ControlHandler::run_deferred() {
-  reorder_buffer_.run_timers();
+  repair_receiver_.run_timers();
   fenced_frames_.run_timers();
   witnesses_.send_requests();
   release_take_over_requests();
@@ -365,7 +364,6 @@ void ControlHandler::run_deferred() {
       if (!fenced_frames_.admit_lease_request(*peer, request)) {
         continue;
       }
-      reorder_buffer_.on_lease_request(*peer, request);
       protocol::InboundPeer& inbound = peer->get_inbound();
       if (context_.is_unmanaged) {
         responder_.on_implied_grant(wire::kOldFormat, context_.now);
@@ -374,6 +372,7 @@ void ControlHandler::run_deferred() {
       ControlMessage reply = responder_.answer_lease(inbound, request, context_.now,
                                                      tables_.get_revision(), context_.is_unmanaged);
       lease_releases_.complete_lease_reply(source, request, reply);
+      repair_receiver_.complete_lease_reply(*peer, request, reply);
       if (inbound.get_worker(request.worker, context_.now)
               .needs_reply_sweep(request, context_.now) &&
           peer->get_session().get_round_trip().get_congestion().get_backoff(context_.now) ==
@@ -389,8 +388,8 @@ void ControlHandler::run_deferred() {
     deferred_close_ = {.time = context_.now, .backlog_token = uplink_.mark_backlog()};
   }
   if (deferred_close_ && is_backlog_read(deferred_close_->backlog_token)) {
-    reorder_buffer_.abandon_gaps(std::nullopt,
-                                 wire::kAllFormats & ~responder_.get_offered_formats());
+    repair_receiver_.abandon_gaps(std::nullopt,
+                                  wire::kAllFormats & ~responder_.get_offered_formats());
     responder_.close_formats(deferred_close_->time);
     deferred_close_.reset();
   }
@@ -413,7 +412,7 @@ protocol::Time ControlHandler::get_deadline() const {
   }
   return std::min({responder_.get_close_time(), take_over_check_at_, witnesses_.get_deadline(),
                    lease_releases_.get_deadline(), fenced_frames_.get_deadline(),
-                   reorder_buffer_.get_deadline()});
+                   repair_receiver_.get_deadline()});
 }
 
 }  // namespace overlay::datapath

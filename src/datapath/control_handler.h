@@ -9,7 +9,7 @@
 #include "datapath/lease_releases.h"
 #include "datapath/message_handler.h"
 #include "datapath/moves.h"
-#include "datapath/reorder_buffer.h"
+#include "datapath/repair_receiver.h"
 #include "datapath/sender_limits.h"
 #include "datapath/witnesses.h"
 
@@ -21,7 +21,7 @@ class ControlHandler {
  public:
   ControlHandler(Context& context, Transmitter& transmitter, Uplink& uplink, Tables& tables,
                  Moves& moves, protocol::Responder& responder, FencedFrames& fenced_frames,
-                 ReorderBuffer& reorder_buffer, EngineObserver& observer);
+                 RepairReceiver& repair_receiver, EngineObserver& observer);
 
   /// Passes the messages of the payload type `type` to `handler`, which must outlive this object.
   void register_handler(wire::MessageType type, MessageRole role, MessageHandler& handler);
@@ -100,7 +100,7 @@ class ControlHandler {
   Moves& moves_;
   protocol::Responder& responder_;
   FencedFrames& fenced_frames_;
-  ReorderBuffer& reorder_buffer_;
+  RepairReceiver& repair_receiver_;
   EngineObserver& observer_;
   /// By message type.
   std::array<Registration, 256> registrations_;
@@ -108,8 +108,8 @@ class ControlHandler {
   Witnesses witnesses_{context_, tables_, *this};
   LeaseReleases lease_releases_{context_, tables_, responder_, *this};
   SenderLimits sender_limits_{context_, transmitter_, uplink_, *this};
-  FenceHandler fences_{context_,   transmitter_,   uplink_,         tables_,
-                       responder_, fenced_frames_, reorder_buffer_, observer_};
+  FenceHandler fences_{context_,   transmitter_,   uplink_,          tables_,
+                       responder_, fenced_frames_, repair_receiver_, observer_};
   std::deque<DeferredRequest> deferred_requests_;
   /// The newest request time of each key that has joined a non-empty `deferred_requests_`.
   absl::flat_hash_map<RequestKey, protocol::Time> newest_request_times_;

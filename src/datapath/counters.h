@@ -32,7 +32,7 @@ namespace overlay::datapath {
   X(kLaneSwitches, "lane_switches", "Lanes that changed format")                                  \
   X(kLaneReroutes, "lane_reroutes", "Lanes that changed their source port")                       \
   X(kResent, "resent", "Frames sent again because their path had lost or delayed them")           \
-  X(kDuplicates, "duplicates", "Retransmissions and late originals that were not needed")         \
+  X(kDuplicates, "duplicates", "Numbered frames that arrived again, or after their timeout")      \
   X(kFallbacks, "fallbacks", "Times a format stopped answering while another one answered")       \
   X(kFences, "fences", "Silent paths that a peer fenced on request")                              \
   X(kDropMalformed, "drop_malformed", "Truncated, oversize or invalid frames and headers")        \

@@ -74,7 +74,7 @@ struct CrashLog {
     uint32_t port_offset;
   };
 
-  /// A delivered copy of a frame, whose original may only be late.
+  /// Only release 0.4.0 writes it: a delivered copy of a frame, whose original may only be late.
   struct Retransmission {
     protocol::Time received_at;
     wire::Ipv4Address peer;

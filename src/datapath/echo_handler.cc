@@ -15,7 +15,7 @@ void EchoHandler::send_request(wire::Ipv4Address peer, wire::Format format, uint
     return;
   }
   const uint8_t lane = port_index % wire::kLaneCount;
-  transmitter_.add_control_message(
+  transmitter_.add_path_test(
       peer, lane, format,
       {.type = kEchoRequest,
        .format = format,

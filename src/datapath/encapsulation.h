@@ -4,28 +4,37 @@
 #include <vector>
 
 #include "datapath/vm_key.h"
-#include "wire/format.h"
+#include "wire/sequence_number.h"
 
 namespace overlay::datapath {
 
 struct PrebuiltHeader {
   /// Longer than any header, so that it can be copied whole in vector-sized steps.
-  std::array<uint8_t, 80> bytes = {};
+  std::array<uint8_t, 96> bytes = {};
   uint8_t size = 0;
 };
-static_assert(sizeof(PrebuiltHeader::bytes) >= wire::kMaxTunnelHeaderSize);
+static_assert(sizeof(PrebuiltHeader::bytes) >=
+              wire::kMaxTunnelHeaderSize + wire::kSequenceOptionSize);
 
 /// The tunnel headers for one VM's frames. The VNI and the tags come from here, never from a frame.
 /// It is immutable, so a held frame keeps the tags that its VM had when it was sent.
 struct Encapsulation {
   Encapsulation(VmKey source, std::vector<uint32_t> tags, bool may_omit_tags,
-                const wire::CodecTable& codecs)
-      : source(source), tags(std::move(tags)), may_omit_tags(may_omit_tags) {
+                const wire::CodecTable& codecs, bool has_loss_repair = false)
+      : source(source),
+        has_loss_repair(has_loss_repair),
+        tags(std::move(tags)),
+        may_omit_tags(may_omit_tags) {
     for (wire::Format format : wire::kFormats) {
       if (const wire::Codec* codec = codecs[format]) {
         tagged[format].size =
             codec->encode_header(source.vni, this->tags, tagged[format].bytes.data());
         untagged[format].size = codec->encode_header(source.vni, {}, untagged[format].bytes.data());
+        if (has_loss_repair && wire::has_sequence_option(format)) {
+          for (PrebuiltHeader* header : {&tagged[format], &untagged[format]}) {
+            header->size = wire::append_sequence_option(header->bytes.data(), header->size);
+          }
+        }
       }
     }
   }
@@ -33,6 +42,8 @@ struct Encapsulation {
   std::array<PrebuiltHeader, wire::kFormatCount> tagged;
   std::array<PrebuiltHeader, wire::kFormatCount> untagged;
   VmKey source;
+  /// The Geneve headers end with a sequence option.
+  bool has_loss_repair;
   std::vector<uint32_t> tags;
   bool may_omit_tags;
 };

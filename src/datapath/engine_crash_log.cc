@@ -36,7 +36,7 @@ void Engine::replay_crash_log() {
   }
   for (const CrashLog::Retransmission& frame : log->retransmissions.list_entries()) {
     if (is_recent(frame.received_at, kMaxHoldTime)) {
-      pipeline.reorder_buffer.restore_retransmission(frame);
+      pipeline.repair_receiver.restore_retransmission(frame);
     }
   }
   // The frames get new entries, which are cleared when they are settled.

@@ -63,7 +63,7 @@ std::string Engine::export_state() const {
 
   pipeline.fenced_frames.save(saved);
   pipeline.gateway_sources.save(saved);
-  pipeline.reorder_buffer.save(saved);
+  pipeline.repair_receiver.save(saved);
   context.fragments.save(saved, context.now);
   HeldFrameCodec codec(saved);
   pipeline.moves.save(saved, codec);
@@ -147,7 +147,7 @@ void Engine::import_state(const std::string& state) {
   pipeline.moves.restore(saved, codec);
   pipeline.fenced_frames.restore(saved);
   pipeline.gateway_sources.restore(saved);
-  pipeline.reorder_buffer.restore(saved);
+  pipeline.repair_receiver.restore(saved);
   // Nothing is sent here, because the predecessor carries on if the handover fails.
   pipeline.ports.schedule_retry();
 }

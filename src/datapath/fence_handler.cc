@@ -10,7 +10,7 @@ constexpr size_t kMaxRequestCount = 8192;
 
 FenceHandler::FenceHandler(Context& context, Transmitter& transmitter, Uplink& uplink,
                            Tables& tables, protocol::Responder& responder,
-                           FencedFrames& fenced_frames, ReorderBuffer& reorder_buffer,
+                           FencedFrames& fenced_frames, RepairReceiver& repair_receiver,
                            EngineObserver& observer)
     : context_(context),
       transmitter_(transmitter),
@@ -18,7 +18,7 @@ FenceHandler::FenceHandler(Context& context, Transmitter& transmitter, Uplink& u
       tables_(tables),
       responder_(responder),
       fenced_frames_(fenced_frames),
-      reorder_buffer_(reorder_buffer),
+      repair_receiver_(repair_receiver),
       observer_(observer) {}
 
 bool FenceHandler::is_receiver_of(wire::Ipv4Address source, uint32_t worker) const {
@@ -69,11 +69,11 @@ void FenceHandler::answer_requests() {
     }
     // The sender may lack copies of frames that have already arrived.
     if (request.type == protocol::kEpochFenceRequest) {
-      reorder_buffer_.abandon_gaps(source);
+      repair_receiver_.abandon_gaps(source);
       fenced_frames_.on_fence_request(*peer, request);
       fence_earlier_epochs(*peer, request);
     } else {
-      const protocol::PathSet active_paths = reorder_buffer_.abandon_silent_gaps(
+      const protocol::PathSet active_paths = repair_receiver_.abandon_silent_gaps(
           *peer, request.worker, protocol::parse_payload<paths::FenceRequest>(request).paths());
       fenced_frames_.on_fence_request(*peer, request);
       fence_paths(*peer, request, active_paths);

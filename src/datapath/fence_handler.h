@@ -4,7 +4,7 @@
 
 #include "datapath/fenced_frames.h"
 #include "datapath/message_handler.h"
-#include "datapath/reorder_buffer.h"
+#include "datapath/repair_receiver.h"
 #include "datapath/tables.h"
 
 namespace overlay::datapath {
@@ -15,7 +15,7 @@ class FenceHandler final : public MessageHandler {
  public:
   FenceHandler(Context& context, Transmitter& transmitter, Uplink& uplink, Tables& tables,
                protocol::Responder& responder, FencedFrames& fenced_frames,
-               ReorderBuffer& reorder_buffer, EngineObserver& observer);
+               RepairReceiver& repair_receiver, EngineObserver& observer);
 
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
@@ -43,7 +43,7 @@ class FenceHandler final : public MessageHandler {
   Tables& tables_;
   protocol::Responder& responder_;
   FencedFrames& fenced_frames_;
-  ReorderBuffer& reorder_buffer_;
+  RepairReceiver& repair_receiver_;
   EngineObserver& observer_;
   std::deque<Request> requests_;
 };

@@ -14,7 +14,7 @@ HeldFrameCodec::HeldFrameCodec(Context& context, const state::Engine& input) : c
     sources_.push_back(std::make_shared<Encapsulation>(
         VmKey{source.vni(), source.mac()},
         std::vector<uint32_t>(source.tags().begin(), source.tags().end()), source.may_omit_tags(),
-        context.config.codecs));
+        context.config.codecs, source.has_loss_repair()));
   }
 }
 
@@ -36,6 +36,7 @@ void HeldFrameCodec::save_frame(wire::Bytes bytes, const Encapsulation& encapsul
     source.set_mac(encapsulation.source.mac);
     source.mutable_tags()->Add(encapsulation.tags.begin(), encapsulation.tags.end());
     source.set_may_omit_tags(encapsulation.may_omit_tags);
+    source.set_has_loss_repair(encapsulation.has_loss_repair);
   }
 }
 

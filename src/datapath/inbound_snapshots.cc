@@ -44,10 +44,16 @@ void restore_snapshot(Context& context, const InboundSnapshot& snapshot,
       [&](PathId path) {
         if (is_complete || snapshot.last_frames[path].fingerprint > wire::kNoFrameFingerprint) {
           worker.paths.set_last_frame(path, snapshot.last_frames[path]);
-          worker.next_numbers[path] =
-              std::clamp<uint16_t>(snapshot.next_numbers[path], 1, wire::kMaxSequenceNumber);
         }
       });
+  if (snapshot.stream_id != wire::kNoStreamId) {
+    protocol::InboundStream& stream =
+        worker.streams.get_stream(snapshot.stream_id, /*is_new=*/false);
+    stream.next_numbers = snapshot.next_numbers;
+    for (size_t port = 0; port < wire::kLaneCount; ++port) {
+      stream.synchronized_ports |= stream.next_numbers[port] != 0 ? 1U << port : 0;
+    }
+  }
 }
 
 }  // namespace
@@ -86,7 +92,11 @@ void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_ind
   snapshot.worker = worker_index;
   snapshot.digest_seed = worker.paths.get_digest_seed();
   snapshot.answered_incarnation = worker.answered_incarnation;
-  snapshot.next_numbers = worker.next_numbers;
+  const protocol::InboundStream stream = worker.streams.get_all().empty()
+                                             ? protocol::InboundStream{}
+                                             : worker.streams.get_all().front();
+  snapshot.stream_id = stream.id;
+  snapshot.next_numbers = stream.next_numbers;
   protocol::visit_paths(protocol::kAllPaths, [&](PathId path) {
     snapshot.last_frames[path] = worker.paths.get_last_frame(path);
   });

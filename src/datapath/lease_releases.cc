@@ -41,12 +41,6 @@ void LeaseReleases::complete_lease_reply(wire::Ipv4Address requester,
   update_closing_formats();
   const bool can_release = !holders_.is_closing(request.format);
   holders_.on_grant({request.format, requester, request.worker}, can_release, context_.now);
-  if (request.format == wire::kOldFormat && !context_.is_unmanaged &&
-      wire::has_format(context_.numbered_formats, request.format)) {
-    protocol::extend_recorded_time(
-        *context_.config.runtime_record, {protocol::RecordKind::kNumberedVxlanUntil},
-        context_.now + protocol::kFormatCloseDelay, numbered_vxlan_until_);
-  }
 }
 
 bool LeaseReleases::is_needed_for_leaving(const wire::ControlMessage& request) const {

@@ -49,7 +49,6 @@ class LeaseReleases final : private MessageHandler {
   protocol::LeaseHolders holders_;
   protocol::HeldLeases held_leases_;
   const protocol::Time started_at_;
-  protocol::Time numbered_vxlan_until_ = protocol::kDistantPast;
   wire::FormatSet closing_formats_ = 0;
   wire::FormatSet leaving_formats_ = 0;
   wire::FormatSet left_formats_ = 0;

@@ -64,7 +64,6 @@ void Peer::configure(const schema::Host& host) {
     }
   }
   if (is_unmanaged_) {
-    numbered_formats_ = 0;
     update_unleased_gate();
   } else {
     unleased_gate_.close_gate();
@@ -252,6 +251,8 @@ void Peer::send_request(const wire::ControlMessage& request) {
     epoch.set_uses_aliases(!is_unmanaged_ && !session_.is_unleased() &&
                            (accepts_aliases_ || !session_.has_any_lease(context_.now)));
     epoch.set_digest_seed(resend_log_.get_digest_seed());
+    epoch.set_stream_id(repair_sender_ != nullptr ? repair_sender_->get_stream_id()
+                                                  : wire::kNoStreamId);
     epoch.set_round_trip_ms(session_.get_round_trip().get_latest() / 1ms);
     epoch.set_is_unanswered(session_.is_silent(protocol::kShortSilence, context_.now));
     protocol::set_payload(message, epoch);
@@ -261,9 +262,12 @@ void Peer::send_request(const wire::ControlMessage& request) {
     }
     large_frames_.on_lease_request_sent();
   }
-  if (message.type == MessageType::kMarker) {
+  if (message.type == MessageType::kMarker && repair_sender_ != nullptr &&
+      wire::has_sequence_option(message.format)) {
     auto marker = protocol::parse_payload<paths::Marker>(message);
-    marker.set_next_number(get_next_number(protocol::make_path_id(message.format, message.lane)));
+    marker.set_stream_id(repair_sender_->get_stream_id());
+    marker.set_next_number(
+        repair_sender_->get_next_number(protocol::make_path_id(message.format, message.lane)));
     protocol::set_payload(message, marker);
   }
   if (message.type == protocol::kPathFenceRequest || message.type == protocol::kEpochFenceRequest) {
@@ -273,7 +277,11 @@ void Peer::send_request(const wire::ControlMessage& request) {
   if (message.type != MessageType::kMarker && !session_.is_retrying()) {
     context_.budget.on_request_sent(context_.now);
   }
-  transmitter_.add_control_message(address_, message.lane, message.format, message);
+  if (message.type == MessageType::kLeaseRequest || message.type == MessageType::kMarker) {
+    transmitter_.add_path_test(address_, message.lane, message.format, message);
+  } else {
+    transmitter_.add_control_message(address_, message.lane, message.format, message);
+  }
 }
 
 void Peer::send_message(MessageType type, std::vector<uint8_t> payload, Time request_time,
@@ -309,7 +317,6 @@ void Peer::send_stage_notice(uint8_t worker_index, PathId path, wire::Cookie coo
 void Peer::on_stage_notice(const wire::ControlMessage& notice) {
   session_.on_stage_notice(context_.now);
   accepts_aliases_ &= !notice.is_unmanaged;
-  numbered_formats_ &= wire::get_numbered_formats(notice.capabilities);
   const bool is_about_fence = notice.cookie.incarnation != 0;
   if (is_about_fence) {
     notice_cookie_ = notice.cookie;
@@ -355,7 +362,10 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   notice_cookie_.reset();
   notice_count_ = 0;
   session_.on_owner_report(reply.is_unmanaged);
-  numbered_formats_ = is_unmanaged_ ? 0 : wire::get_numbered_formats(reply.capabilities);
+  supports_loss_repair_ = wire::has_capability(reply.capabilities, wire::Capability::kLossRepair);
+  if (!supports_loss_repair_) {
+    repair_sender_.reset();
+  }
   accepts_aliases_ = !reply.is_unmanaged;
   // The session takes this field as permission to send without a lease.
   reply.is_unmanaged = reply.is_unmanaged && unleased_gate_.proves_no_fence(status, request_time);
@@ -367,14 +377,8 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   session_.on_lease_reply(reply, context_.now);
   lanes_.on_lease_reply(reply, status, session_, context_.now);
   if (request_time >= session_.get_newest_lease_reply()) {
-    // A receiver that has begun anew expects the first number on each path that it has not used.
-    if (status.digest_seed() != resend_log_.get_digest_seed()) {
-      protocol::visit_paths(protocol::kAllPaths, [&](PathId path) {
-        if (!resend_log_.has_frames(path) &&
-            std::ranges::count(status.last_frames(), path, &paths::LastFrame::path) == 0) {
-          next_numbers_[path] = protocol::kFirstSequenceNumbers[path];
-        }
-      });
+    if (repair_sender_ != nullptr) {
+      repair_sender_->on_lease_reply(status, request_time);
     }
     const protocol::PathSet incomplete_paths = resend_log_.on_lease_reply(status);
     protocol::visit_paths(status.is_overloaded() ? 0 : incomplete_paths, [&](PathId path) {
@@ -483,6 +487,7 @@ void Peer::run_protocol() {
   const bool is_waiting = has_held_frames() || needs_route_search();
   context_.counters[kFallbacks] +=
       session_.run_timers(context_.now, is_waiting, context_.budget) ? 1 : 0;
+  const Time repair_deadline = repair_sender_ != nullptr ? repair_sender_->send_repairs() : kNever;
   select_paths();
   release_frames();
   if (lanes_.has_found_path()) {
@@ -497,7 +502,7 @@ void Peer::run_protocol() {
   context_.update_time();
   const Time now = context_.now;
   Time deadline =
-      std::min({send_requests(), unleased_gate_.get_deadline(),
+      std::min({send_requests(), repair_deadline, unleased_gate_.get_deadline(),
                 std::max(now, backlog_.get_release_time(session_.get_answered_until()))});
   if (has_held_frames()) {
     last_held_at_ = now;

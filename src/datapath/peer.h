@@ -7,6 +7,7 @@
 #include "datapath/backlog.h"
 #include "datapath/inbound_snapshots.h"
 #include "datapath/large_frames.h"
+#include "datapath/repair_sender.h"
 #include "datapath/resend_log.h"
 #include "datapath/transmitter.h"
 #include "protocol/inbound_aliases.h"
@@ -128,14 +129,16 @@ class alignas(64) Peer final : private protocol::RequestSink {
     if (inbound_.may_have_fences() && protocol::has_path(worker.paths.get_fenced_paths(), path)) {
       return false;
     }
-    worker.paths.on_frame(path, wire::identify_frame(frame), context_.now);
+    if (context_.is_overtaken) [[unlikely]] {
+      worker.paths.on_overtaken_frame(path, wire::identify_frame(frame), context_.now);
+    } else {
+      worker.paths.on_frame(path, wire::identify_frame(frame), context_.now);
+    }
     if (!worker.snapshot) [[unlikely]] {
       write_snapshot(context_, address_, port_offset / wire::kLaneCount, worker);
     }
     if (protocol::InboundSnapshot* snapshot = worker.snapshot.value_or(nullptr)) {
       snapshot->last_frames[path] = worker.paths.get_last_frame(path);
-      snapshot->next_numbers[path] = wire::advance_sequence_number(
-          wire::load_sequence_field(packet.payload.data()) & wire::kMaxSequenceNumber);
     }
     const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
     if (outer_size > protocol::kBasePathMtu && frame.size() >= wire::kDigestedSize) {
@@ -148,11 +151,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
     return true;
   }
 
-  /// Returns false unless the receiver has exactly the frames before those of `request`.
-  bool retransmit_frames(const paths::Retransmission& request);
-  /// The gap at `first_number` may take several requests. Pauses the lanes of `path` before their
-  /// frames are too far ahead of it for the receiver to hold them.
-  void on_long_gap(protocol::PathId path, uint16_t first_number);
+  void on_repair_request(paths::Retransmission request);
 
   void on_batch_sent();
   void on_agent_message(const wire::ControlMessage& message);
@@ -246,14 +245,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
     return classes.empty() ? hash : classes.apply_to_hash(hash, flow.dscp);
   }
 
-  /// wire::kNoSequenceNumber unless the peer has asked for numbers in the format of `path`.
-  uint16_t get_next_number(protocol::PathId path) const {
-    return wire::has_format(numbered_formats_, protocol::get_format(path)) &&
-                   !session_.is_unleased()
-               ? next_numbers_[path]
-               : wire::kNoSequenceNumber;
-  }
-
   /// Gives `frame` the addresses that the peer can decode. Returns false if it needs no such frame.
   bool encode_addresses(VmKey source, ValidatedFrame& frame) const;
   /// The size of `frame` after encode_addresses().
@@ -277,9 +268,12 @@ class alignas(64) Peer final : private protocol::RequestSink {
       uint8_t lane, const std::shared_ptr<const Encapsulation>& encapsulation,
       const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn) {
     const protocol::PathId path = admissions_[lane].path;
-    transmitter_.add_frame(address_, protocol::get_port_index(path), protocol::get_format(path),
-                           header, frame, ecn, session_.is_unleased(), get_next_number(path));
-    next_numbers_[path] = wire::advance_sequence_number(next_numbers_[path]);
+    const wire::MutableBytes sent_header =
+        transmitter_.add_frame(address_, protocol::get_port_index(path), protocol::get_format(path),
+                               header, frame, ecn, session_.is_unleased());
+    if (encapsulation->has_loss_repair || repair_sender_ != nullptr) [[unlikely]] {
+      number_frame(path, encapsulation, sent_header, frame);
+    }
     if (unstamped_lanes_ == 0) {
       transmitter_.notify_after_flush(*this);
       session_.prefetch_for_sent();
@@ -297,6 +291,12 @@ class alignas(64) Peer final : private protocol::RequestSink {
     }
     transmitter_.flush_if_full();
   }
+
+  /// RepairSender::on_frame_sent(), if the peer reads numbers on `path`.
+  void number_frame(protocol::PathId path,
+                    const std::shared_ptr<const Encapsulation>& encapsulation,
+                    wire::MutableBytes header, const ValidatedFrame& frame);
+  void create_repair_sender();
 
   void send_request(const wire::ControlMessage& request) override;
   void schedule_now();
@@ -328,10 +328,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// largest outer size among them.
   size_t resend_frames(protocol::PathId path,
                        const std::function<void(const ResendLog::LossHandler&)>& take_frames);
-  /// Retransmits a frame in control messages. They need no lease, because they only fill an open
-  /// gap.
-  void send_segments(protocol::PathId path, const PrebuiltHeader& header, wire::Bytes frame,
-                     uint16_t sequence_field);
   /// The largest outer size that the lane sends without a measurement.
   uint16_t get_admitted_size(uint8_t lane) const;
   /// How long a frame may wait for an MTU measurement. That takes many round trips, so on a slow
@@ -375,9 +371,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// A lease reply has reported on the frames sent up to this time.
   protocol::Time checked_until_ = protocol::kDistantPast;
   alignas(64) std::array<Admission, wire::kLaneCount> admissions_;
-  protocol::SequenceNumbers next_numbers_ = protocol::kFirstSequenceNumbers;
-  /// By the peer's latest lease reply or notice.
-  wire::FormatSet numbered_formats_ = 0;
+  /// Null until a network with `loss_repair` has sent the peer a frame.
+  std::unique_ptr<RepairSender> repair_sender_;
+  /// By the peer's latest lease reply.
+  bool supports_loss_repair_ = false;
   bool may_be_unmanaged_ = false;
   protocol::InboundPeer inbound_;
 

@@ -16,10 +16,6 @@ constexpr int kTurnFrameCount = 16;
 constexpr size_t kMaxQuoteSize = 1000;
 /// For a lease, a drain, a search on the lane's path and a scan of the others.
 constexpr int kMaxMeasurementRoundCount = 16;
-/// With the message around it, a segment fits protocol::kMinPathMtu.
-constexpr size_t kSegmentSize = 400;
-/// Half of a receiver's window. The other half is for the frames until its next request.
-constexpr uint16_t kMaxLongGapDistance = wire::kMaxSequenceNumber / 4;
 /// RFC 1191 section 6.3.
 constexpr protocol::Duration kReportedMtuLifetime = std::chrono::minutes(10);
 
@@ -320,7 +316,8 @@ size_t Peer::resend_frames(protocol::PathId path,
     const VmKey source = copy.encapsulation->source;
     large_count += copy.outer_size > protocol::kBasePathMtu ? 1 : 0;
     max_size = std::max<size_t>(max_size, copy.outer_size);
-    if (!context_.sent_frames.is_forgotten(source.vni, copy.sent_at)) {
+    if ((repair_sender_ == nullptr || repair_sender_->on_tail_lost(path, copy)) &&
+        !context_.sent_frames.is_forgotten(source.vni, copy.sent_at)) {
       ++context_.counters[kResent];
       const DecodedFrame lost = decode_sender(tables_, source.vni, context_.config.address,
                                               ValidatedFrame::from_bytes(copy.get_bytes()),
@@ -345,87 +342,33 @@ size_t Peer::resend_frames(protocol::PathId path,
   return max_size;
 }
 
-bool Peer::retransmit_frames(const paths::Retransmission& request) {
-  const protocol::PathId path = request.path();
-  const wire::Format format = protocol::get_format(path);
-  if (get_next_number(path) == wire::kNoSequenceNumber) {
-    return false;
-  }
-  const std::vector<const SentFrame*> copies = resend_log_.list_requested_frames(
-      request, wire::get_sequence_distance(request.first_number(), get_next_number(path)));
-  const auto first_copy = std::ranges::find_if(copies, std::identity());
-  if (first_copy == copies.end() ||
-      (request.has_held_hash() &&
-       (request.held_offset() >= copies.size() || copies[request.held_offset()] == nullptr ||
-        copies[request.held_offset()]->identity.hash != request.held_hash())) ||
-      (*first_copy)->sent_at <= lanes_.get_path(path).get_drained_until(session_)) {
-    return false;
-  }
-  // A flush can free `copies`, so all are read before the first is sent.
-  std::vector<std::tuple<HeldFrame*, const PrebuiltHeader*, uint16_t>> frames;
-  for (const uint32_t offset : request.offsets()) {
-    const SentFrame* copy = offset < copies.size() ? copies[offset] : nullptr;
-    if (copy == nullptr || context_.now - copy->sent_at >= kMaxHoldTime ||
-        context_.sent_frames.is_forgotten(copy->encapsulation->source.vni, copy->sent_at)) {
-      continue;
-    }
-    const Encapsulation& encapsulation = *copy->encapsulation;
-    const bool has_tags =
-        copy->outer_size == wire::kOuterHeaderSize + encapsulation.tagged[format].size + copy->size;
-    frames.emplace_back(
-        context_.hold_pool.allocate(ValidatedFrame::from_bytes(copy->get_bytes()),
-                                    copy->encapsulation, encapsulation.source, context_.now),
-        &(has_tags ? encapsulation.tagged : encapsulation.untagged)[format],
-        wire::advance_sequence_number(request.first_number(), offset));
-  }
-  absl::flat_hash_set<uint64_t> large_frame_hashes;
-  for (const auto& [frame, header, number] : frames) {
-    ++context_.counters[kResent];
-    const wire::Bytes bytes = frame->get_bytes();
-    const size_t outer_size = wire::kOuterHeaderSize + header->size + bytes.size();
-    const uint16_t field = number | wire::kRetransmissionFlag;
-    if (outer_size > protocol::kBasePathMtu) {
-      large_frame_hashes.insert(wire::hash_large_frame(bytes.data(), outer_size));
-    }
-    if (session_.can_send(format, context_.now)) {
-      transmitter_.add_frame(address_, protocol::get_port_index(path), format, *header,
-                             ValidatedFrame::from_bytes(bytes), wire::classify_flow(bytes).ecn,
-                             /*is_unleased=*/false, field);
-    } else {
-      send_segments(path, *header, bytes, field);
-    }
-    transmitter_.free_after_flush(frame);
-    transmitter_.flush_if_full();
-  }
-  large_frames_.on_retransmission(path, large_frame_hashes);
-  return true;
+void Peer::create_repair_sender() {
+  repair_sender_ = std::make_unique<RepairSender>(
+      RepairSender::Environment{context_, transmitter_, tables_, session_, lanes_, large_frames_,
+                                address_},
+      resend_log_.get_digest_seed());
 }
 
-void Peer::on_long_gap(protocol::PathId path, uint16_t first_number) {
-  if (wire::get_sequence_distance(first_number, get_next_number(path)) > kMaxLongGapDistance) {
-    lanes_.edit_path(path).on_loss_reported();
+void Peer::number_frame(protocol::PathId path,
+                        const std::shared_ptr<const Encapsulation>& encapsulation,
+                        wire::MutableBytes header, const ValidatedFrame& frame) {
+  if (!supports_loss_repair_ || !wire::has_sequence_option(protocol::get_format(path))) {
+    return;
+  }
+  if (repair_sender_ == nullptr) {
+    create_repair_sender();
+  }
+  repair_sender_->on_frame_sent(path, encapsulation, header, frame);
+}
+
+void Peer::on_repair_request(paths::Retransmission request) {
+  if (repair_sender_ != nullptr && request.stream_id() == repair_sender_->get_stream_id() &&
+      wire::has_sequence_option(protocol::get_format(request.path()))) {
+    repair_sender_->on_request(std::move(request));
     schedule_now();
-  }
-}
-
-void Peer::send_segments(protocol::PathId path, const PrebuiltHeader& header, wire::Bytes frame,
-                         uint16_t sequence_field) {
-  std::vector<uint8_t> payload(header.size + frame.size());
-  std::ranges::copy(frame, std::copy_n(header.bytes.begin(), header.size, payload.begin()));
-  wire::store_sequence_field(payload.data(), sequence_field);
-  paths::Segment segment;
-  segment.set_packet_size(payload.size());
-  segment.set_header_size(header.size);
-  segment.set_ecn(wire::classify_flow(frame).ecn);
-  segment.set_hash(wire::identify_frame(payload).hash);
-  for (size_t offset = 0; offset < payload.size(); offset += kSegmentSize) {
-    segment.set_offset(offset);
-    segment.set_data(&payload[offset], std::min(kSegmentSize, payload.size() - offset));
-    wire::ControlMessage message = {.type = protocol::kRetransmissionSegment};
-    message.nonce = sequence_field;
-    protocol::set_payload(message, segment);
-    transmitter_.add_control_message(address_, protocol::get_port_index(path),
-                                     protocol::get_format(path), std::move(message));
+  } else {
+    request.set_is_refused(true);
+    RepairSender::send_end_message(transmitter_, address_, std::move(request));
   }
 }
 

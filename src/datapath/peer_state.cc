@@ -31,8 +31,10 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   session_.save(*saved.mutable_session());
   inbound_.save(saved);
   saved.set_accepts_aliases(accepts_aliases_);
-  saved.set_numbered_formats(numbered_formats_);
-  saved.mutable_next_numbers()->Add(next_numbers_.begin(), next_numbers_.end());
+  saved.set_supports_loss_repair(supports_loss_repair_);
+  if (repair_sender_ != nullptr) {
+    repair_sender_->save(*saved.mutable_repair_sender(), codec);
+  }
   inbound_aliases_.save(saved);
   lanes_.save(saved);
   large_frames_.save(saved);
@@ -57,8 +59,11 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec) {
   }
   inbound_.restore(saved, context_.now);
   accepts_aliases_ = saved.accepts_aliases();
-  numbered_formats_ = saved.numbered_formats() & wire::get_numbered_formats(UINT32_MAX);
-  protocol::read_sequence_numbers(saved.next_numbers(), next_numbers_);
+  supports_loss_repair_ = saved.supports_loss_repair();
+  if (saved.has_repair_sender()) {
+    create_repair_sender();
+    repair_sender_->restore(saved.repair_sender(), codec);
+  }
   inbound_aliases_.restore(saved, context_.now);
   heartbeat_countdown_ = std::clamp<uint32_t>(saved.heartbeat_countdown(), 1, heartbeat_countdown_);
   frame_rate_.set_exceeded_until(protocol::read_time(saved.spread_until()));

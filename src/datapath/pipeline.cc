@@ -149,13 +149,13 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
                       handle_packets({&packet, 1});
                       ports.flush();
                     }),
-      reorder_buffer(context, transmitter, uplink, tables,
-                     [this](std::span<const InboundPacket> packets) {
-                       handle_packets(packets);
-                       ports.flush();
-                     }),
-      control(context, transmitter, uplink, tables, moves, responder, fenced_frames, reorder_buffer,
-              observer),
+      repair_receiver(context, transmitter, uplink, tables,
+                      [this](std::span<const InboundPacket> packets) {
+                        handle_packets(packets);
+                        ports.flush();
+                      }),
+      control(context, transmitter, uplink, tables, moves, responder, fenced_frames,
+              repair_receiver, observer),
       gateway_sources(context, tables, moves, control.get_witnesses().get_revision_check(),
                       std::bind_front(&Pipeline::deliver_released_frame, this)),
       uplink_(uplink),
@@ -654,7 +654,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
       ports.flush();
       control.handle_packet(*packet, header.frame);
       moves.on_control_packet();
-    } else if (reorder_buffer.admit_frame(*packet, header.frame, source)) [[likely]] {
+    } else if (repair_receiver.admit_frame(*packet, header)) [[likely]] {
       receive_frame(*packet, header, source, destination);
     }
   }

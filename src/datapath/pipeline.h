@@ -53,7 +53,7 @@ class Pipeline final : private MoveForwarder {
   protocol::Responder responder;
   Moves moves;
   FencedFrames fenced_frames;
-  ReorderBuffer reorder_buffer;
+  RepairReceiver repair_receiver;
   ControlHandler control;
   GatewaySources gateway_sources;
 

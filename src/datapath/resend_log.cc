@@ -15,9 +15,8 @@ using protocol::to_path_set;
 
 /// The limit for a peer that acknowledges nothing, and for the copies that a handover passes on.
 constexpr size_t kSmallCapacityBytes = size_t{4} << 20;
-/// Three quarters of the longest gap that sequence numbers can show. The rest is for the frames
-/// that follow until the lanes pause.
-constexpr uint32_t kWindowFrameCount = wire::kMaxSequenceNumber * 3 / 8;
+/// A path with this many unacknowledged frames pauses once a reply is overdue.
+constexpr uint32_t kWindowFrameCount = 3071;
 /// A path that fills its window in 30 ms sends this many in protocol::kPathTimeout.
 constexpr size_t kPausedWindowCount = 4;
 
@@ -193,42 +192,6 @@ bool ResendLog::discard_ambiguous_frames(SentQueue& queue, uint32_t digest) {
     queue.last_acknowledged = {};
   }
   return queue.base_digest == digest;
-}
-
-std::vector<const SentFrame*> ResendLog::list_requested_frames(const paths::Retransmission& request,
-                                                               size_t frame_count) {
-  SentQueue& queue = get_queue(request.path());
-  bool is_first_gap = discard_ambiguous_frames(queue, request.digest());
-  // The gap can begin with frames whose copies have expired, and then no digest matches.
-  if (queue.head != nullptr && queue.uncopied_until != protocol::kDistantPast &&
-      queue.head->sent_at >
-          get_last_delivery(std::chrono::milliseconds(request.idle_ms()), context_.now)) {
-    queue.base_digest = request.digest();
-    is_first_gap = true;
-  }
-  const SentFrame* copy = queue.base_digest ? queue.head : nullptr;
-  for (uint32_t sum = queue.base_digest.value_or(0); copy != nullptr && sum != request.digest();
-       copy = copy->next) {
-    sum += copy->identity.hash;
-  }
-  // After an eviction, the numbers may have wrapped since the gap was confirmed.
-  const bool is_confirmed =
-      request.is_confirmed() && queue.uncopied_until == protocol::kDistantPast;
-  std::vector<const SentFrame*> copies;
-  for (copy = copy == nullptr && is_confirmed ? queue.head : copy; copy != nullptr;
-       copy = copy->next) {
-    if (copies.size() == wire::kMaxSequenceNumber) {
-      return {};
-    }
-    copies.push_back(copy);
-  }
-  if (copies.size() > frame_count && is_confirmed) {
-    copies.erase(copies.begin(), copies.end() - static_cast<ptrdiff_t>(frame_count));
-  } else if (copies.size() < frame_count && !copies.empty() && (is_confirmed || is_first_gap)) {
-    copies.insert(copies.begin(), frame_count - copies.size(), nullptr);
-  }
-  copies.resize(copies.size() == frame_count ? frame_count : 0);
-  return copies;
 }
 
 PathSet ResendLog::get_unrepeatable_paths(const protocol::LaneTable& lanes,

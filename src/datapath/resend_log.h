@@ -40,10 +40,6 @@ class ResendLog {
 
   /// Frees the copies that `status` acknowledges. Returns the paths whose last frame it lacks.
   protocol::PathSet on_lease_reply(const paths::Status& status);
-  /// The copies of the path's last `frame_count` frames, of which the first ones may be null. Empty
-  /// unless `request` proves that none of the copies has been delivered.
-  std::vector<const SentFrame*> list_requested_frames(const paths::Retransmission& request,
-                                                      size_t frame_count);
   /// The paths on which a fence could discard a frame that would not be sent again.
   protocol::PathSet get_unrepeatable_paths(const protocol::LaneTable& lanes,
                                            const Backlog& backlog) const;

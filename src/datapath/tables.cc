@@ -215,8 +215,13 @@ void Tables::set_network(const schema::Network& entry, VmListener& listener) {
   network->name = entry.name();
   network->policy = Policy(entry);
   network->are_members_current = false;
-  const bool has_new_headers =
+  bool has_new_headers =
       std::exchange(network->may_omit_tags, entry.omit_tags_to_fit()) != entry.omit_tags_to_fit();
+  if (std::exchange(network->has_loss_repair, entry.loss_repair()) != entry.loss_repair()) {
+    network->loss_repair_ended_at =
+        entry.loss_repair() ? network->loss_repair_ended_at : context_.now;
+    has_new_headers = true;
+  }
   for (const auto& [mac, vm] : network->vms) {
     if (has_new_headers) {
       vm->encapsulation = nullptr;
@@ -319,7 +324,12 @@ void Tables::remove_vm(Vm& vm, VmListener& listener) {
 }
 
 void Tables::set_local(Vm& vm, bool is_local) {
+  if (const std::optional<FrameOptions> options = std::exchange(vm.counted_options, {})) {
+    context_.option_usage.remove_vm(*options);
+  }
   if (is_local) {
+    vm.counted_options = {static_cast<uint8_t>(vm.tags.size()), vm.network->has_loss_repair};
+    context_.option_usage.add_vm(*vm.counted_options);
     vm.port = &ports_.get_or_create(vm.key);
     vm.port->vm = &vm;
     vm.destination_rules = vm.network->policy.match_destination(vm.tags);
@@ -466,8 +476,9 @@ void Tables::update_members(Network& network) const {
 
 const std::shared_ptr<const Encapsulation>& Tables::get_encapsulation(Vm& vm) const {
   if (!vm.encapsulation) {
-    vm.encapsulation = std::make_shared<Encapsulation>(vm.key, vm.tags, vm.network->may_omit_tags,
-                                                       context_.config.codecs);
+    vm.encapsulation =
+        std::make_shared<Encapsulation>(vm.key, vm.tags, vm.network->may_omit_tags,
+                                        context_.config.codecs, vm.network->has_loss_repair);
   }
   return vm.encapsulation;
 }

@@ -35,11 +35,15 @@ struct alignas(64) Vm {
   Policy::RuleSet destination_rules;
   std::vector<wire::MacAddress> extra_macs;
   protocol::Placement placement;
+  /// What Context::option_usage counts for a local VM.
+  std::optional<FrameOptions> counted_options;
 };
 
 struct Network {
   Policy policy;
   bool may_omit_tags = false;
+  bool has_loss_repair = false;
+  protocol::Time loss_repair_ended_at = protocol::kDistantPast;
   std::string name;
   absl::btree_map<wire::MacAddress, std::unique_ptr<Vm>> vms;
   ExtraAddresses extra_addresses;

@@ -27,6 +27,7 @@ void Tables::start_staging(const schema::TableUpdate& update) {
       network.name = entry.name();
       network.policy = Policy(entry);
       network.may_omit_tags = entry.omit_tags_to_fit();
+      network.has_loss_repair = entry.loss_repair();
     }
   }
   if (staged_->networks.empty()) {

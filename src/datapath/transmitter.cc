@@ -12,7 +12,8 @@ Transmitter::Transmitter(Context& context, Uplink& uplink)
           std::make_unique_for_overwrite<uint8_t[]>(kBatchSize * context.get_link_mtu())) {}
 
 void Transmitter::add_control_message(wire::Ipv4Address destination, uint8_t lane,
-                                      wire::Format format, wire::ControlMessage message) {
+                                      wire::Format format, wire::ControlMessage message,
+                                      FrameOptions options) {
   if (get_control_codec(format) == nullptr) {
     return;
   }
@@ -20,9 +21,6 @@ void Transmitter::add_control_message(wire::Ipv4Address destination, uint8_t lan
   message.build_formats = context_.policy.build_formats;
   message.is_unmanaged = context_.is_unmanaged;
   message.capabilities = wire::kLocalCapabilities | wire::kGenerationBits;
-  if (!context_.is_unmanaged) {
-    message.capabilities |= context_.get_sequence_capabilities();
-  }
   const wire::MutableBytes buffer(&control_buffers_[batch_size_ * context_.get_link_mtu()],
                                   context_.get_link_mtu());
   OutboundPacket& packet = batch_[batch_size_++];
@@ -31,8 +29,13 @@ void Transmitter::add_control_message(wire::Ipv4Address destination, uint8_t lan
   packet.format = format;
   packet.is_unleased = false;
   packet.traffic_class = config.dscp_classes.get_port_dscp(lane) << 2;
-  packet.header_size =
-      get_control_codec(format)->encode_header(wire::kManagementVni, {}, packet.header.data());
+  static constexpr std::array<uint32_t, wire::kMaxTagCount> kTags = {};
+  packet.header_size = get_control_codec(format)->encode_header(
+      wire::kManagementVni, std::span(kTags).first(options.tag_count), packet.header.data());
+  if (options.has_loss_repair && wire::has_sequence_option(format) &&
+      config.codecs[format] != nullptr) {
+    packet.header_size = wire::append_sequence_option(packet.header.data(), packet.header_size);
+  }
 
   size_t size = wire::encode_control_frame(message, config.address, destination,
                                            config.control_keys.front(), buffer);

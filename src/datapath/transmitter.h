@@ -14,10 +14,11 @@ class Transmitter {
  public:
   Transmitter(Context& context, Uplink& uplink);
 
-  /// `frame.bytes` must stay readable until flush(). Call flush_if_full() next.
-  void add_frame(wire::Ipv4Address destination, uint8_t lane, wire::Format format,
-                 const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn,
-                 bool is_unleased, uint16_t sequence_field) {
+  /// `frame.bytes` must stay readable until flush(). Returns the packet's tunnel header. Call
+  /// flush_if_full() next.
+  wire::MutableBytes add_frame(wire::Ipv4Address destination, uint8_t lane, wire::Format format,
+                               const PrebuiltHeader& header, const ValidatedFrame& frame,
+                               uint8_t ecn, bool is_unleased) {
     OutboundPacket& packet = batch_[batch_size_++];
     packet.body = frame.bytes.subspan(ValidatedFrame::kAddressesSize);
     packet.destination = destination;
@@ -27,9 +28,9 @@ class Transmitter {
     packet.traffic_class = context_.config.dscp_classes.get_port_dscp(lane) << 2 | ecn;
     packet.header_size = header.size + ValidatedFrame::kAddressesSize;
     std::memcpy(packet.header.data(), header.bytes.data(), header.bytes.size());
-    wire::store_sequence_field(packet.header.data(), sequence_field);
     frame.copy_addresses(&packet.header[header.size]);
     ++context_.counters[get_format_counter(kSentVxlan, format)];
+    return {packet.header.data(), header.size};
   }
 
   void flush_if_full() {
@@ -44,7 +45,14 @@ class Transmitter {
 
   /// Signs and adds a control message, padded to message.probe_size if it is a request.
   void add_control_message(wire::Ipv4Address destination, uint8_t lane, wire::Format format,
-                           wire::ControlMessage message);
+                           wire::ControlMessage message, FrameOptions options = {});
+  /// The same for a request whose answer proves that the path carries frames. It has their options,
+  /// so that it fails wherever they would.
+  void add_path_test(wire::Ipv4Address destination, uint8_t lane, wire::Format format,
+                     wire::ControlMessage message) {
+    add_control_message(destination, lane, format, std::move(message),
+                        context_.option_usage.get_largest_options());
+  }
 
   /// Adds a reply on the path that its request asked for.
   void add_reply(wire::Ipv4Address destination, const wire::ControlMessage& reply) {

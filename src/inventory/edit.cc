@@ -178,6 +178,11 @@ class ChangePlanner {
         network.set_omit_tags_to_fit(edit.set_omit_tags_to_fit().value());
         return write_network(network);
       }
+      case InventoryEdit::kSetLossRepair: {
+        schema::Network network = get_network(edit.set_loss_repair().name()).network;
+        network.set_loss_repair(edit.set_loss_repair().value());
+        return write_network(network);
+      }
       case InventoryEdit::kRemoveVm:
         return change_.add_removed_vms(get_vm(inventory_, edit.remove_vm()).name());
       case InventoryEdit::kSetTags: {

@@ -36,6 +36,7 @@ void read_network(TomlReader& table, schema::Network& network) {
   network.set_vni(table.get_integer<uint32_t>("vni", 1, wire::kManagementVni - 1));
   network.set_default_deny(table.get_choice("default", kVerdictNames, 1) == 0);
   network.set_omit_tags_to_fit(table.get<bool>("omit_tags_to_fit", false));
+  network.set_loss_repair(table.get<bool>("loss_repair", false));
   for (TomlReader& rule_table : table.get_tables("rules")) {
     schema::Rule& rule = *network.add_rules();
     rule.set_allow(rule_table.get_choice("action", kVerdictNames) == 1);
@@ -110,6 +111,7 @@ void append_network(std::string& text, const schema::Network& network) {
   text += fmt::format("vni = {}\n", network.vni());
   text += network.default_deny() ? "default = \"deny\"\n" : "";
   text += network.omit_tags_to_fit() ? "omit_tags_to_fit = true\n" : "";
+  text += network.loss_repair() ? "loss_repair = true\n" : "";
   if (network.rules().empty()) {
     return;
   }

@@ -4,17 +4,21 @@
 
 #include <algorithm>
 
+#include "wire/sequence_number.h"
+
 namespace overlay::inventory {
 
-uint32_t get_overhead(wire::Format format, size_t tag_count) {
+uint32_t get_overhead(wire::Format format, size_t tag_count, bool has_loss_repair) {
   constexpr uint32_t kEthernetHeaderSize = 14;
   return wire::kOuterHeaderSize + wire::get_tunnel_header_size(format, tag_count) +
+         (has_loss_repair && wire::has_sequence_option(format) ? wire::kSequenceOptionSize : 0) +
          kEthernetHeaderSize;
 }
 
 uint32_t get_usable_mtu(const schema::Vm& vm, const schema::Network& network, wire::Format format,
                         uint32_t path_mtu) {
-  const uint32_t overhead = get_overhead(format, network.omit_tags_to_fit() ? 0 : vm.tags_size());
+  const uint32_t overhead =
+      get_overhead(format, network.omit_tags_to_fit() ? 0 : vm.tags_size(), network.loss_repair());
   return std::min(vm.guest_mtu(), std::max(path_mtu, overhead) - overhead);
 }
 
@@ -25,7 +29,8 @@ void MtuReductions::check_vm(const schema::Vm& vm, const schema::Network& networ
     return;
   }
   schema::v1::MtuReduction& reduction = networks_[network.name()];
-  const bool is_avoidable = current_mtu + get_overhead(format, 0) <= path_mtu;
+  const bool is_avoidable =
+      current_mtu + get_overhead(format, 0, network.loss_repair()) <= path_mtu;
   reduction.set_is_avoided_by_omitting_tags(
       is_avoidable && (reduction.vm_count() == 0 || reduction.is_avoided_by_omitting_tags()));
   reduction.set_network(network.name());

@@ -1,4 +1,4 @@
-// Predicts how the new format's tag option changes the MTU that VMs can use.
+// Predicts how the new format's options change the MTU that VMs can use.
 #pragma once
 
 #include <map>
@@ -11,7 +11,7 @@
 namespace overlay::inventory {
 
 /// The bytes that `format` adds to an inner IP packet of a VM with `tag_count` tags.
-uint32_t get_overhead(wire::Format format, size_t tag_count);
+uint32_t get_overhead(wire::Format format, size_t tag_count, bool has_loss_repair);
 
 /// The largest IP packet that `vm` both sends and gets through a path of `path_mtu` bytes.
 uint32_t get_usable_mtu(const schema::Vm& vm, const schema::Network& network, wire::Format format,

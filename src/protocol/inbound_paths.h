@@ -58,6 +58,11 @@ class InboundPaths {
     frame = {to_ticks(now), identity.fingerprint, identity.hash,
              frame.digest + (identity.hash | 1)};
   }
+  /// For a frame that was sent before the path's last one, which therefore stays the last.
+  void on_overtaken_frame(PathId path, wire::FrameIdentity identity, Time now) {
+    last_frames_[path].ticks = to_ticks(now);
+    last_frames_[path].digest += identity.hash;
+  }
   const LastFrame& get_last_frame(PathId path) const { return last_frames_[path]; }
   /// Never longer than the true one.
   Duration get_idle_time(PathId path, Time now) const;

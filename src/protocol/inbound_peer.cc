@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "wire/sequence_number.h"
-
 namespace overlay::protocol {
 
 bool InboundWorker::needs_reply_sweep(const wire::ControlMessage& request, Time now) {
@@ -17,13 +15,6 @@ bool InboundWorker::needs_reply_sweep(const wire::ControlMessage& request, Time 
   }
   echoed_since = now;
   return true;
-}
-
-void read_sequence_numbers(const google::protobuf::RepeatedField<uint32_t>& saved,
-                           SequenceNumbers& numbers) {
-  for (int path = 0; path < std::min<int>(saved.size(), kPathCount); ++path) {
-    numbers[path] = std::clamp<uint32_t>(saved[path], 1, wire::kMaxSequenceNumber);
-  }
 }
 
 void InboundPeer::add_workers(size_t count, Time now) {
@@ -92,7 +83,9 @@ void InboundPeer::save(state::Peer& saved) const {
     state::Inbound& inbound = *saved.add_inbound();
     worker.receipts.save(inbound);
     worker.paths.save(inbound);
-    inbound.mutable_next_numbers()->Add(worker.next_numbers.begin(), worker.next_numbers.end());
+    for (const InboundStream& stream : worker.streams.get_all()) {
+      write_stream(stream, *inbound.add_streams());
+    }
     inbound.set_answered_incarnation(worker.answered_incarnation);
     inbound.set_reply_path(worker.reply_path);
     for (Time time : worker.last_heard) {
@@ -109,7 +102,12 @@ void InboundPeer::restore(const state::Peer& saved, Time now) {
     InboundWorker& worker = get_worker(workers_.size(), now);
     worker.receipts.restore(inbound);
     worker.paths.restore(inbound, now);
-    read_sequence_numbers(inbound.next_numbers(), worker.next_numbers);
+    for (const state::InboundStream& position : inbound.streams()) {
+      check_state(position.next_numbers_size() == wire::kLaneCount, "stream position");
+      InboundStream& stream = worker.streams.get_stream(position.stream_id(), /*is_new=*/false);
+      stream.synchronized_ports = position.synchronized_ports();
+      std::ranges::copy(position.next_numbers(), stream.next_numbers.begin());
+    }
     worker.answered_incarnation = inbound.answered_incarnation();
     worker.reply_path = inbound.reply_path() % kPathCount;
     read_format_times(inbound.last_heard(), worker.last_heard);

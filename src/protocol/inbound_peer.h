@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "protocol/inbound_paths.h"
+#include "protocol/inbound_streams.h"
 #include "protocol/receipt_log.h"
 
 namespace overlay::protocol {
@@ -12,21 +13,25 @@ struct InboundSnapshot {
   wire::Ipv4Address peer;
   uint32_t worker;
   uint32_t digest_seed;
+  /// The InboundStream of `next_numbers`, or 0. Release 0.4.0 leaves it 0.
+  uint32_t stream_id;
   uint64_t answered_incarnation;
   std::array<InboundPaths::LastFrame, kPathCount> last_frames;
+  /// 0 for a port that is not synchronized.
   SequenceNumbers next_numbers;
 };
+static_assert(sizeof(InboundSnapshot) == 600, "the layout is that of crash log version 3");
 
 /// The receiver's view of one worker of a peer.
 struct InboundWorker {
   InboundPaths paths;
-  SequenceNumbers next_numbers = kFirstSequenceNumbers;
+  InboundStreams streams = {};
   /// Empty until it is needed. Null if the crash log is absent or full.
   std::optional<InboundSnapshot*> snapshot = std::nullopt;
   /// The process whose lease request was last answered, or 0.
   uint64_t answered_incarnation = 0;
   ReceiptLog receipts = {};
-  /// When the worker last refused a retransmission for lack of capacity.
+  /// When a gap of the worker was last skipped because this host was overloaded.
   Time overloaded_at = kDistantPast;
   /// From its last lease request.
   Duration round_trip{};
@@ -44,10 +49,6 @@ struct InboundWorker {
   /// so that this one should leave from every source port.
   bool needs_reply_sweep(const wire::ControlMessage& request, Time now);
 };
-
-/// Paths that `saved` lacks keep their number.
-void read_sequence_numbers(const google::protobuf::RepeatedField<uint32_t>& saved,
-                           SequenceNumbers& numbers);
 
 /// The receiver's view of one peer.
 class InboundPeer {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <bit>
 #include <cstdint>
 
@@ -20,14 +19,6 @@ constexpr wire::Format get_format(PathId path) {
   return static_cast<wire::Format>(path / wire::kLaneCount);
 }
 constexpr uint8_t get_port_index(PathId path) { return path % wire::kLaneCount; }
-
-/// By path: the sequence number of its next frame.
-using SequenceNumbers = std::array<uint16_t, kPathCount>;
-inline constexpr SequenceNumbers kFirstSequenceNumbers = [] {
-  SequenceNumbers numbers = {};
-  numbers.fill(1);
-  return numbers;
-}();
 
 /// A bit mask of paths.
 using PathSet = uint64_t;

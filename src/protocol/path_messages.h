@@ -16,8 +16,10 @@ inline constexpr wire::MessageType kEpochFenceReply{67};
 /// requested frames on that path.
 inline constexpr wire::MessageType kRetransmissionRequest{68};
 inline constexpr wire::MessageType kRetransmissionEnd{70};
-/// A part of a requested frame that may exceed the path's MTU.
-inline constexpr wire::MessageType kRetransmissionSegment{72};
+/// One request costs its receiver about a millisecond, and fits kMinPathMtu.
+inline constexpr int kMaxRequestedFrameCount = 128;
+/// The limit of paths::Retransmission::further_count.
+inline constexpr uint32_t kMaxFurtherFrameCount = 896;
 
 inline void set_payload(wire::ControlMessage& message,
                         const google::protobuf::MessageLite& payload) {

@@ -44,6 +44,7 @@ enum class RecordKind : uint8_t {
   kDirectFlood = 28,
   kInboundAliases = 40,
   kInboundSnapshots = 50,
+  /// Only release 0.4.0 writes it.
   kNumberedVxlanUntil = 51,
   kSocketGuest = 60,
   kDeviceNamespace = 61,

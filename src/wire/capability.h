@@ -21,9 +21,9 @@ enum class Capability : uint8_t {
   kEcho = 9,
   /// Decodes the aliases of wire/address_alias.h.
   kAliases = 14,
-  /// Reads the sequence numbers of wire/sequence_number.h in that format.
-  kVxlanSequenceNumbers = 20,
-  kGeneveSequenceNumbers = 21,
+  // Bits 20 and 21 would make release 0.4.0 write numbers into reserved header bits.
+  /// Reads the option of wire/sequence_number.h, and requests missing frames.
+  kLossRepair = 22,
 };
 
 using CapabilitySet = uint32_t;
@@ -40,10 +40,11 @@ constexpr bool is_supported_release(CapabilitySet capabilities) {
   return has_capability(capabilities, Capability::kAliases);
 }
 
-/// What this release announces, apart from sequence numbers, which depend on the host.
+/// What this release announces.
 inline constexpr CapabilitySet kLocalCapabilities =
     to_set(Capability::kPayloads) | to_set(Capability::kLeaseRelease) |
     to_set(Capability::kPathFences) | to_set(Capability::kRoutes) |
-    to_set(Capability::kExemptHosts) | to_set(Capability::kEcho) | to_set(Capability::kAliases);
+    to_set(Capability::kExemptHosts) | to_set(Capability::kEcho) | to_set(Capability::kAliases) |
+    to_set(Capability::kLossRepair);
 
 }  // namespace overlay::wire

@@ -6,6 +6,7 @@
 
 #include "wire/format.h"
 #include "wire/headers.h"
+#include "wire/sequence_number.h"
 
 namespace overlay::wire {
 
@@ -22,7 +23,13 @@ inline constexpr Codec kControlCodec = {
               load_big_endian<uint32_t>(&udp_payload[4]) >> 8 != kManagementVni) {
             return DecodeResult::kMalformed;
           }
-          header = {kManagementVni, true, {}, udp_payload.subspan(sizeof(uint64_t))};
+          const size_t header_size =
+              sizeof(uint64_t) +
+              (has_sequence_option(kFormats[kFormat]) ? 4 * (udp_payload[0] & 0x3FU) : 0);
+          if (udp_payload.size() < header_size + kEthernetHeaderSize) {
+            return DecodeResult::kMalformed;
+          }
+          header = {kManagementVni, true, {}, udp_payload.subspan(header_size)};
           return DecodeResult::kOk;
         }};
 

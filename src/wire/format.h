@@ -111,6 +111,8 @@ struct TunnelHeader {
   Bytes tags;
   /// The inner Ethernet frame.
   Bytes frame;
+  /// The option of wire/sequence_number.h, or null.
+  const uint8_t* sequence_option = nullptr;
 };
 
 enum class DecodeResult : uint8_t { kOk, kMalformed, kUnsupportedOption };

@@ -5,6 +5,7 @@
 
 #include "wire/format.h"
 #include "wire/headers.h"
+#include "wire/sequence_number.h"
 
 namespace overlay::wire {
 namespace {
@@ -15,14 +16,22 @@ constexpr size_t kWordSize = 4;
 constexpr uint8_t kControlFlag = 0x80;
 constexpr uint8_t kCriticalTypeFlag = 0x80;
 constexpr uint16_t kTransparentEthernetBridging = 0x6558;
-/// Experimental class 0xFF01 and non-critical type 0x01.
-constexpr uint32_t kTagOptionId = 0xFF0101;
+/// The class is experimental, and the type is not critical.
+constexpr uint32_t kTagOptionId = kOptionClass << 8 | 0x01;
+
+/// `option_id` is a class and a type.
+bool is_sequence_option(uint32_t option_id) {
+  const auto role = static_cast<FrameRole>(option_id);
+  return option_id >> 8 == kOptionClass &&
+         (role == FrameRole::kOriginal || role == FrameRole::kRepair ||
+          role == FrameRole::kOvertakenRepair);
+}
 
 size_t encode_header(uint32_t vni, std::span<const uint32_t> tags, uint8_t* output) {
   const size_t tag_count = std::min(tags.size(), kMaxTagCount);
   const size_t option_word_count = tag_count == 0 ? 0 : 1 + tag_count;
   output[0] = option_word_count;
-  // Control messages have no O bit: it lets devices prioritize them, and a marker must not
+  // Control messages have no O bit: it lets an endpoint prioritize them, and a marker must not
   // overtake.
   output[1] = 0;
   store_big_endian<uint16_t>(output + 2, kTransparentEthernetBridging);
@@ -39,7 +48,7 @@ size_t encode_header(uint32_t vni, std::span<const uint32_t> tags, uint8_t* outp
 
 /// The size of `options` is a multiple of kWordSize. An unknown critical option is refused whether
 /// or not the sender set the C flag.
-DecodeResult decode_options(Bytes options, Bytes& tags) {
+DecodeResult decode_options(Bytes options, TunnelHeader& header) {
   bool has_tag_option = false;
   while (!options.empty()) {
     const auto option_header = load_big_endian<uint32_t>(options.data());
@@ -56,7 +65,9 @@ DecodeResult decode_options(Bytes options, Bytes& tags) {
         return DecodeResult::kUnsupportedOption;
       }
       has_tag_option = true;
-      tags = options.subspan(kOptionHeaderSize, word_count * kWordSize);
+      header.tags = options.subspan(kOptionHeaderSize, word_count * kWordSize);
+    } else if (is_sequence_option(option_header >> 8) && option_size == kSequenceOptionSize) {
+      header.sequence_option = options.data();
     } else if ((option_header >> 8 & kCriticalTypeFlag) != 0) {
       return DecodeResult::kUnsupportedOption;
     }
@@ -79,8 +90,9 @@ DecodeResult decode_header(Bytes udp_payload, TunnelHeader& header) {
   header.vni = load_big_endian<uint32_t>(udp_payload.data() + 4) >> 8;
   header.is_control = (first_word >> 16 & kControlFlag) != 0 || header.vni == kManagementVni;
   header.tags = {};
+  header.sequence_option = nullptr;
   header.frame = udp_payload.subspan(kBaseHeaderSize + options_size);
-  return decode_options(udp_payload.subspan(kBaseHeaderSize, options_size), header.tags);
+  return decode_options(udp_payload.subspan(kBaseHeaderSize, options_size), header);
 }
 
 }  // namespace

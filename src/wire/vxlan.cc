@@ -25,6 +25,7 @@ DecodeResult decode_header(Bytes udp_payload, TunnelHeader& header) {
   header.vni = load_big_endian<uint32_t>(udp_payload.data() + 4) >> 8;
   header.is_control = header.vni == kManagementVni;
   header.tags = {};
+  header.sequence_option = nullptr;
   header.frame = udp_payload.subspan(kHeaderSize);
   return DecodeResult::kOk;
 }

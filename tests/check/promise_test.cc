@@ -961,23 +961,31 @@ TEST_F(DeliveryPromise, ReservedVxlanBitIsCorruption) {
 
 TEST_F(DeliveryPromise, SequenceNumberInVxlanIsCorruptionTowardAnUnmanagedOrAdoptedHost) {
   const auto add_number = change_frame(5, [](Frame& frame) { frame.vxlan_flags |= 0x10000; });
+  for (const char* host : {"h0", "h1"}) {
+    add_record("host_live", -30,
+               {{"host", host}, {"build", "overlayd"}, {"is_previous_release", true}});
+  }
   EXPECT_EQ(judge(add_number), Counts{});
   add_outage("h1", -20, -19, "stock");
   EXPECT_EQ(judge(add_number), (Counts{{"corrupted", 1}}));
-  add_record("host_live", -10, {{"host", "h1"}, {"build", "overlayd"}});
+  add_record("host_live", -10,
+             {{"host", "h1"}, {"build", "overlayd"}, {"is_previous_release", true}});
   EXPECT_EQ(judge(add_number), (Counts{{"corrupted", 1}}));
 }
 
-TEST_F(DeliveryPromise, SequenceNumberIsCorruptionTowardThePreviousRelease) {
+TEST_F(DeliveryPromise, SequenceNumberInReservedBitsIsCorruptionFromOrTowardThisRelease) {
   const auto add_number = change_frame(5, [](Frame& frame) { frame.vxlan_flags |= 0x10000; });
-  const auto add_release = [&](double time_s, bool is_previous) {
+  const auto add_release = [&](const char* host, double time_s, bool is_previous) {
     add_record("host_live", time_s,
-               {{"host", "h1"}, {"build", "overlayd"}, {"is_previous_release", is_previous}});
+               {{"host", host}, {"build", "overlayd"}, {"is_previous_release", is_previous}});
   };
-  add_release(-20, true);
   EXPECT_EQ(judge(add_number), (Counts{{"corrupted", 1}}));
-  add_release(-10, false);
+  add_release("h0", -30, true);
+  EXPECT_EQ(judge(add_number), (Counts{{"corrupted", 1}}));
+  add_release("h1", -20, true);
   EXPECT_EQ(judge(add_number), Counts{});
+  add_release("h0", -10, false);
+  EXPECT_EQ(judge(add_number), (Counts{{"corrupted", 1}}));
 }
 
 TEST_F(DeliveryPromise, DamagedTestHeaderIsCorruptionAndLoss) {

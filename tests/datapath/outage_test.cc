@@ -92,6 +92,7 @@ class MtuFallTest : public PairTest<STAGE_SWITCHED> {
 };
 
 TEST_F(MtuFallTest, FrameThatThePathAlwaysDropsIsNotSentAgainForEver) {
+  set_loss_repair(true);
   send_frame();
   fleet.advance(100ms);
   forward_link.filter = std::not_fn(&Datagram::is_tenant_frame);

@@ -20,6 +20,12 @@ using enum schema::Stage;
 template <schema::Stage kStage>
 class PairTest : public ::testing::Test {
  protected:
+  void set_loss_repair(bool is_enabled) {
+    schema::Network network;
+    network.set_loss_repair(is_enabled);
+    fleet.set_network(kVni, network);
+  }
+
   /// Sends the flow's next frame and returns it.
   Buffer send_frame(size_t packet_size = 100, const Ipv4Fields& fields = {}) {
     sent_frames.push_back(sender.make_frame(receiver.mac, packet_size, sent_frames.size(), fields));

@@ -1,15 +1,18 @@
 // Gaps in a path's sequence numbers.
 #include "tests/datapath/pair_test.h"
-#include "wire/sequence_number.h"
 
 namespace overlay::testing {
 namespace {
+
+/// The numbers of release 0.4.0 began again after this many frames.
+constexpr int kOldNumberCount = 8191;
 
 /// The parameter is the stage, which selects the format.
 class RetransmissionTest : public PairTest<STAGE_EXPANDED>,
                            public ::testing::WithParamInterface<schema::Stage> {
  protected:
   RetransmissionTest() {
+    set_loss_repair(true);
     fleet.get_host(1).shares_kernel_port = false;
     restart_receiver();
     fleet.set_stage(0, GetParam());
@@ -60,7 +63,7 @@ TEST_P(RetransmissionTest, GapOfSeveralRequestsIsFilledWhileTheNumbersWrap) {
     send_into_outage(30ms, 50us);
     send_stream(200ms, 50us);
   }
-  ASSERT_GT(sent_frames.size(), wire::kMaxSequenceNumber);
+  ASSERT_GT(sent_frames.size(), kOldNumberCount);
   expect_all_delivered();
 }
 
@@ -98,14 +101,14 @@ TEST_P(RetransmissionTest, LateOriginalWithTheExpectedNumberIsDiscarded) {
   send_stream(2ms, 100us);
   forward_link.delays = {2ms, 2ms};
   forward_link.last_arrivals = {};
-  send_stream((wire::kMaxSequenceNumber - 20) * 100us, 100us);
+  send_stream((kOldNumberCount - 20) * 100us, 100us);
   expect_all_delivered();
   EXPECT_EQ(fleet.get_counter(1, Counter::kDuplicates), 20);
 }
 
 TEST_P(RetransmissionTest, EqualFrameWithTheNumberOfARetransmittedOneIsAccepted) {
   send_stream(500ms, 100us);
-  for (int index = 0; index < 2 * wire::kMaxSequenceNumber; ++index) {
+  for (int index = 0; index < 2 * kOldNumberCount; ++index) {
     set_partitioned(index < 20);
     sent_frames.push_back(sender.make_frame(receiver.mac));
     fleet.send_frame(sender, sent_frames.back());
@@ -208,32 +211,6 @@ TEST_P(RetransmissionTest, GapIsFilledAtARoundTripOverHalfASecond) {
     send_stream(3s, 5ms);
     expect_all_delivered();
   }
-}
-
-TEST_P(RetransmissionTest, SegmentsOfTwoPacketsAreNotCombined) {
-  // Each packet has 3 segments. Only the first of one, with its network, and the rest of the next
-  // arrive.
-  int segment_count = 0;
-  forward_link.filter = [&](const Datagram& datagram) {
-    return !datagram.is_message(protocol::kRetransmissionSegment) || ++segment_count < 2 ||
-           segment_count > 4;
-  };
-  // One of these idle times ends the lease between the frames and their request.
-  for (Duration idle_time = 2950ms; idle_time < 3100ms && segment_count == 0; idle_time += 2ms) {
-    fleet.advance(idle_time);
-    receiver.received_frames.clear();
-    set_partitioned(true);
-    for (const uint8_t last_byte : {1, 2}) {
-      Buffer frame = sender.make_frame(receiver.mac, 1000);
-      frame.back() = last_byte;
-      fleet.send_frame(sender, frame);
-    }
-    fleet.advance(1ms);
-    set_partitioned(false);
-    send_stream(200ms, 20ms);
-  }
-  ASSERT_EQ(segment_count, 6);
-  EXPECT_THAT(receiver.received_frames, SizeIs(10));
 }
 
 TEST_P(RetransmissionTest, FrameThatAnMtuDipDropsAgainAfterTheReceiversCrashGetsAnEvent) {
@@ -366,9 +343,7 @@ TEST_P(RetransmissionTest, SteadyLossAtALongRoundTripLosesNoFrame) {
   return_link.delays = {200ms, 200ms};
   send_stream(3s, 1ms);
   forward_link.filter = [count = 0](const Datagram& datagram) mutable {
-    return !datagram.is_tenant_frame() ||
-           (wire::load_sequence_field(datagram.payload.data()) & wire::kRetransmissionFlag) != 0 ||
-           ++count % 10 != 0;
+    return !datagram.is_tenant_frame() || datagram.is_repair() || ++count % 10 != 0;
   };
   send_stream(5s, 1ms);
   forward_link.filter = nullptr;
@@ -390,8 +365,8 @@ TEST_P(RetransmissionTest, RefusalOfAnOutdatedRequestKeepsTheGap) {
   Datagram request = find_messages(protocol::kRetransmissionRequest).front();
   wire::ControlMessage message = request.decode_message().value();
   auto payload = protocol::parse_payload<paths::Retransmission>(message);
-  payload.set_end_position(4);
-  payload.set_digest(payload.digest() + 1);
+  payload.set_end_number(payload.first_number() + 4);
+  payload.set_stream_id(payload.stream_id() + 1);
   protocol::set_payload(message, payload);
   const size_t header_size = request.payload.size() - request.decode_header().frame.size();
   request.payload.resize(header_size + wire::kMaxControlFrameSize);
@@ -413,8 +388,7 @@ TEST_P(RetransmissionTest, FrameThatIsLostAgainCostsNoLaterFrameOfItsGap) {
   send_frame();
   // The first 128 copies leave 4 ms later, and only their end message arrives.
   forward_link.filter = [](const Datagram& datagram) {
-    return !datagram.is_tenant_frame() ||
-           (wire::load_sequence_field(datagram.payload.data()) & wire::kRetransmissionFlag) == 0;
+    return !datagram.is_tenant_frame() || !datagram.is_repair();
   };
   fleet.advance(5ms);
   forward_link.filter = nullptr;
@@ -482,8 +456,7 @@ TEST_P(RetransmissionTest, HeavySendersGapDelaysNothingWhileTheUplinkOverflows) 
   EXPECT_EQ(receiver.received_frames.back(), frame);
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, RetransmissionTest,
-                         ::testing::Values(STAGE_EXPANDED, STAGE_SWITCHED));
+INSTANTIATE_TEST_SUITE_P(Geneve, RetransmissionTest, ::testing::Values(STAGE_SWITCHED));
 
 class ContractingReceiverTest : public RetransmissionTest {
  protected:
@@ -521,19 +494,20 @@ INSTANTIATE_TEST_SUITE_P(Vxlan, ContractingReceiverTest, ::testing::Values(STAGE
 using KernelReceiverTest = PairTest<STAGE_EXPANDED>;
 
 TEST_F(KernelReceiverTest, ClosingOfAnotherFormatKeepsAGap) {
+  set_loss_repair(true);
   fleet.get_host(1).shares_kernel_port = false;
   fleet.restart_host(1);
-  fleet.set_stage(1, STAGE_EXPANDED);
+  fleet.set_stage(0, STAGE_SWITCHED);
+  fleet.set_stage(1, STAGE_SWITCHED);
   forward_link.delays = return_link.delays = {20ms, 20ms};
   send_stream(6s, 10ms);
-  // Every other frame is lost once, so that a gap is open whenever Geneve closes.
+  // Every other frame is lost once, so that a gap is open whenever VXLAN closes.
   forward_link.filter = [is_passed = true](const Datagram& datagram) mutable {
-    return !datagram.is_tenant_frame() ||
-           (wire::load_sequence_field(datagram.payload.data()) & wire::kRetransmissionFlag) != 0 ||
+    return !datagram.is_tenant_frame() || datagram.is_repair() ||
            std::exchange(is_passed, !is_passed);
   };
   send_stream(200ms, 10ms);
-  fleet.set_stage(1, STAGE_LEGACY);
+  fleet.set_stage(1, STAGE_CONTRACTED);
   send_stream(6s, 10ms);
   expect_all_delivered();
 }
@@ -551,24 +525,21 @@ TEST_F(KernelReceiverTest, FrameThatWasLostTwiceDoesNotPreventTheResendOfAnother
   expect_all_delivered();
 }
 
-TEST_F(KernelReceiverTest, VxlanThatAKernelMayReceiveHasNoReservedBitSet) {
-  const auto count_numbered_frames = [&] {
-    fleet.advance(10ms);
-    fleet.sent_datagrams.clear();
-    send_stream(50ms, 10ms);
-    EXPECT_THAT(find_tenant_frames(kVxlan), SizeIs(5));
-    return std::ranges::count_if(find_tenant_frames(kVxlan), [](const Datagram& datagram) {
-      return wire::load_sequence_field(datagram.payload.data()) != wire::kNoSequenceNumber;
-    });
-  };
-  EXPECT_EQ(count_numbered_frames(), 0);
+TEST_F(KernelReceiverTest, NoPacketHasAReservedBitSet) {
+  set_loss_repair(true);
   fleet.get_host(1).shares_kernel_port = false;
   fleet.restart_host(1);
-  fleet.set_stage(1, STAGE_EXPANDED);
-  send_stream(1s, 10ms);
-  EXPECT_EQ(count_numbered_frames(), 5);
-  fleet.apply_tables(make_host_update(1, /*is_unmanaged=*/true));
-  EXPECT_EQ(count_numbered_frames(), 0);
+  for (const schema::Stage stage : {STAGE_EXPANDED, STAGE_SWITCHED}) {
+    fleet.set_stage(0, stage);
+    fleet.set_stage(1, stage);
+    send_stream(1s, 10ms);
+  }
+  ASSERT_THAT(find_tenant_frames(kVxlan), SizeIs(::testing::Ge(100)));
+  ASSERT_THAT(find_tenant_frames(kGeneve), SizeIs(::testing::Ge(90)));
+  EXPECT_THAT(find_datagrams([](const Datagram& datagram) {
+                return datagram.payload[1] != 0 || datagram.payload[7] != 0;
+              }),
+              IsEmpty());
 }
 
 }  // namespace

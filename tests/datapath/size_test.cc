@@ -1,15 +1,12 @@
 #include <random>
 
 #include "tests/datapath/pair_test.h"
-#include "wire/sequence_number.h"
 
 namespace overlay::testing {
 namespace {
 
 /// As a filter, it makes a loss final once a later frame has passed.
-bool is_first_transmission(const Datagram& datagram) {
-  return (wire::load_sequence_field(datagram.payload.data()) & wire::kRetransmissionFlag) == 0;
-}
+bool is_first_transmission(const Datagram& datagram) { return !datagram.is_repair(); }
 
 class Size : public PairTest<STAGE_SWITCHED> {
  protected:
@@ -275,6 +272,7 @@ TEST_F(Size, FramesOfManySizesWaitForOneScanOfTheOtherPaths) {
 }
 
 TEST_F(Size, ALaneDoesNotTryOutdatedMeasurementsOneByOne) {
+  set_loss_repair(true);
   send_frame();
   fleet.advance(10ms);
   const uint16_t first_port = find_tenant_frames(kGeneve).at(0).source_port;

@@ -173,8 +173,12 @@ void TestFleet::reboot_host(int host, wire::CodecTable codecs) {
   restart_host(host, codecs);
 }
 
-void TestFleet::hand_over(int host) {
-  const std::string state = get_engine(host).export_state();
+void TestFleet::hand_over(int host, const std::function<void(state::Engine&)>& edit_state) {
+  std::string state = get_engine(host).export_state();
+  if (state::Engine saved; edit_state && saved.ParseFromString(state)) {
+    edit_state(saved);
+    state = saved.SerializeAsString();
+  }
   restart_host(host);
   get_engine(host).import_state(state);
 }

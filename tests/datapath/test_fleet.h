@@ -9,6 +9,7 @@
 #include "datapath/crash_log.h"
 #include "datapath/engine.h"
 #include "tests/wire/packet_builder.h"
+#include "wire/sequence_number.h"
 
 namespace overlay::testing {
 
@@ -29,6 +30,9 @@ struct Datagram {
   std::optional<wire::ControlMessage> decode_message() const;
   bool is_message(wire::MessageType type) const;
   bool is_tenant_frame() const { return !decode_header().is_control; }
+  bool is_repair() const {
+    return wire::load_sequence_number(decode_header()).role != wire::FrameRole::kOriginal;
+  }
 
   int source;
   int destination;
@@ -167,7 +171,7 @@ class TestFleet final : public datapath::Clock {
   /// The same, with an empty runtime record.
   void reboot_host(int host, wire::CodecTable codecs = kAllCodecs);
   /// Replaces the host's engine with one that imports its state.
-  void hand_over(int host);
+  void hand_over(int host, const std::function<void(state::Engine&)>& edit_state = nullptr);
 
   /// Gives the frame to the VM's host, without advancing the time.
   void send_frame(TestVm& vm, Buffer frame);

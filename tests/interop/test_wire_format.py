@@ -8,8 +8,8 @@ from running_lab import format_fleet, format_vm, start_lab, wait_until
 TAGS = [0x0A0B0C0D, 7]
 TAG_DATA = "".join(f"{tag:08x}" for tag in TAGS)
 FULL_TAG_DATA = "".join(f"{tag:08x}" for tag in range(15))
-# The bits of the flags that belong to the sequence number.
-SEQUENCE_MASK = 0x3F
+RESERVED_BITS_FILTER = ("(vxlan && (vxlan[1:3] != 00:00:00 || vxlan[7] != 00)) || "
+                        "(geneve && (geneve[1] & 3f || geneve[7] != 00))")
 PING_COUNT = 20
 SCENARIO = (format_fleet(3) + 'rules = [{ source_tag = 666, allow = false }]\n'
             '[[hosts]]\nselect = "h2"\npresent = false\n'
@@ -38,14 +38,14 @@ def test_tshark_dissects_tenant_and_control_packets_of_both_formats(tmp_path):
             assert send_pings(lab, "a", "192.168.7.2", "-W10") == PING_COUNT
         lab.stop()
     path = lab.capture_path
-    assert [int(flags, 16) & ~SEQUENCE_MASK
-            for flags in dissect_capture(path, "vxlan.vni == 7 && icmp", "vxlan.flags")] == [
-        0x0800] * 2 * PING_COUNT
+    assert dissect_capture(path, "vxlan.vni == 7 && icmp", "vxlan.flags", "vxlan.vni") == [
+        "0x0800\t7"] * 2 * PING_COUNT
     assert dissect_capture(
-        path, f"geneve.vni == 7 && icmp && geneve.flags <= {SEQUENCE_MASK}", "geneve.version",
-        "geneve.proto_type", "geneve.option.class", "geneve.option.type",
-        "geneve.option.unknown.data") == [
-        f"0\t0x6558\t0xff01\t0x01\t{data}" for data in (TAG_DATA, FULL_TAG_DATA)] * PING_COUNT
+        path, "geneve.vni == 7 && icmp", "geneve.version", "geneve.flags", "geneve.proto_type",
+        "geneve.option.class", "geneve.option.type", "geneve.option.unknown.data") == [
+        f"0\t0x00\t0x6558\t0xff01\t0x01\t{data}"
+        for data in (TAG_DATA, FULL_TAG_DATA)] * PING_COUNT
+    assert dissect_capture(path, RESERVED_BITS_FILTER, "frame.number") == []
     assert dissect_capture(path, "vxlan.vni == 16777215", "frame.number")
     assert dissect_capture(path, "geneve.vni == 16777215", "frame.number")
     assert dissect_capture(path, "geneve.flags.oam == 1", "frame.number") == []
@@ -53,6 +53,26 @@ def test_tshark_dissects_tenant_and_control_packets_of_both_formats(tmp_path):
     assert dissect_capture(
         path, "(vxlan.vni in {7, 16777215} || geneve.vni in {7, 16777215}) && "
         '(_ws.malformed || _ws.expert.severity >= "Warning")', "_ws.expert.message") == []
+
+
+def test_tshark_dissects_the_sequence_option(tmp_path):
+    scenario = SCENARIO.replace("rules = [", "loss_repair = true\nrules = [")
+    with start_lab(tmp_path, scenario, "--capture") as lab:
+        lab.run_step(action="stage", stage="contracted")
+        assert send_pings(lab, "a", "192.168.7.2", "-W10") == PING_COUNT
+        lab.stop()
+    path = lab.capture_path
+    rows = [row.split("\t") for row in dissect_capture(
+        path, "geneve.vni == 7 && icmp.type == 8", "geneve.flags", "geneve.option.class",
+        "geneve.option.type", "geneve.option.unknown.data")]
+    assert [row[:3] for row in rows] == [["0x00", "0xff01,0xff01", "0x01,0x02"]] * PING_COUNT
+    options = [row[3].removeprefix(f"{TAG_DATA},") for row in rows]
+    assert len({option[:8] for option in options} - {"00000000"}) == 1
+    assert len({option[8:] for option in options}) == PING_COUNT
+    assert dissect_capture(path, RESERVED_BITS_FILTER, "frame.number") == []
+    assert dissect_capture(
+        path, 'geneve.vni in {7, 16777215} && (_ws.malformed || _ws.expert.severity >= "Warning")',
+        "_ws.expert.message") == []
 
 
 class OpenVswitch:

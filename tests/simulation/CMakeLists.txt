@@ -42,21 +42,18 @@ add_simulation_test(open_stacked_faults --seed 7116177 --expect "P7 uncontained 
 add_simulation_test(pause_beside_slow_peer --seed 7137978)
 add_simulation_test(outages --count 100 --check-resend --faults stage,black-hole)
 # A sender continues its sequence numbers, because the replies of a restarted receiver are late.
-add_simulation_test(numbers_after_worker_change --seed 8203284)
+add_simulation_test(numbers_after_worker_change --seed 8203284 --loss-repair 2)
 # A fence follows frames whose copies the sender gave up after its receiver's reboot.
 add_simulation_test(fence_after_reboot --seed 12309466)
 add_simulation_test(gap_after_expired_copies --seed 386 --check-resend
   --faults stage,partition,black-hole)
-add_simulation_test(replayed_reply_after_handover --seed 12219968)
-# An expected failure: journal/bugs/paused-receiver-dies-with-gap.md.
-add_simulation_test(open_paused_receiver --seed 9335665 --expect "P6 lost")
+add_simulation_test(replayed_reply_after_handover --seed 12219968 --loss-repair 2)
 # Expected failures: journal/bugs/recovery-exceeds-deadline.md.
-add_simulation_test(open_late_signal --seed 8215390 --expect "P5 late signal")
 add_simulation_test(open_timeout_between_partitions --seed 437 --expect "P6 lost"
-  --faults stage,partition,black-hole)
+  --loss-repair 0 --faults stage,partition,black-hole)
 add_simulation_test(open_late_beside_filter --seed 15045862 --expect "P7 uncontained delay")
-# An expected failure: journal/bugs/held-frames-meet-closed-format.md.
-add_simulation_test(open_closed_format --seed 14001053 --expect "P1 format mismatch")
+# Late markers of two earlier processes arrive while their successor sends numbered frames.
+add_simulation_test(late_streams --seed 89 --loss-repair 2 --faults worker-change,mtu)
 add_simulation_test(epochs --count 300 --faults worker-change,mtu)
 add_simulation_test(determinism --count 40 --check-determinism)
 # An expected failure: journal/bugs/k27-brief-outage-loss.md.

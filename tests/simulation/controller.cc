@@ -24,6 +24,7 @@ Controller::Controller(World& world) : world_(world) {
     schema::Network& network = *snapshot.add_networks();
     network.set_vni(spec.vni);
     network.set_omit_tags_to_fit(spec.omits_tags_to_fit);
+    network.set_loss_repair(spec.has_loss_repair);
     if (spec.has_policy) {
       network.add_rules()->set_source_tag(kDeniedTag);
     }

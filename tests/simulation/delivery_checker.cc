@@ -19,6 +19,12 @@ std::optional<FrameId> find_frame_id(const Packet& packet) {
   return signal ? std::optional(signal->id) : std::nullopt;
 }
 
+bool is_repairable(const World& world, const FrameRecord& frame, const Packet& packet) {
+  const Fleet& fleet = world.fleet;
+  return packet.format == wire::kGeneve &&
+         fleet.networks[fleet.vms[fleet.flows[frame.flow].source_vm].network].has_loss_repair;
+}
+
 }  // namespace
 
 FrameId DeliveryChecker::add_frame(int flow, size_t packet_size) {
@@ -100,6 +106,7 @@ void DeliveryChecker::on_packet_read(const Packet& packet) {
   const Instant now = world_.scheduler.now();
   rule::Location location = {
       static_cast<uint32_t>(packet.destination), {now.count(), now.count()}, packet.source};
+  location.is_numbered = is_repairable(world_, get_frame(*packet.frame_id), packet);
   if (packet.overtaken_at) {
     location.overtaking = {rule::Effect::kLatency,
                            "excused: delay",
@@ -114,8 +121,8 @@ void DeliveryChecker::on_packet_read(const Packet& packet) {
 
 void DeliveryChecker::excuse_packet(const Packet& packet, const char* cause) {
   if (const std::optional<FrameId> id = find_frame_id(packet)) {
-    get_frame(*id).drops.push_back(
-        {world_.scheduler.now(), packet.source, packet.destination, cause});
+    get_frame(*id).drops.push_back({world_.scheduler.now(), packet.source, packet.destination,
+                                    cause, is_repairable(world_, get_frame(*id), packet)});
   }
 }
 

@@ -151,10 +151,10 @@ class FateChecker {
 
   bool may_be_unmanaged(int host) const { return world_.fleet.hosts[host].starts_unmanaged; }
 
-  /// A managed pair sends again what the underlay has dropped. The frame is therefore still in its
-  /// sender, and the record of what has arrived is in its receiver.
+  /// With `loss_repair`, a managed pair sends again what the underlay has dropped. The frame is
+  /// therefore still in its sender, and the record of what has arrived is in its receiver.
   Cause find_drop_cause(const rule::Copy& copy, const FrameRecord::Drop& drop) const {
-    if (!world_.checks_resend ||
+    if (!world_.checks_resend || !drop.is_repairable ||
         (drop.cause != kBlockedPathCause && drop.cause != kBlackHoleCause) ||
         may_be_unmanaged(drop.source) || may_be_unmanaged(drop.destination)) {
       return drop.cause;

@@ -15,7 +15,8 @@ std::vector<uint32_t> draw_tags(Random& random, uint32_t first_tag) {
 
 }  // namespace
 
-Fleet::Fleet(Random& random) : underlay_mtu(random.draw_choice({1600, 1600, 1600, 1500, 2000})) {
+Fleet::Fleet(Random& random, int loss_repair_network_count)
+    : underlay_mtu(random.draw_choice({1600, 1600, 1600, 1500, 2000})) {
   const int host_count = random.draw_integer(2, kMaxHostCount);
   const bool has_unmanaged_host = random.draw_chance(0.15);
   for (int host = 0; host < host_count; ++host) {
@@ -29,7 +30,8 @@ Fleet::Fleet(Random& random) : underlay_mtu(random.draw_choice({1600, 1600, 1600
   for (int network = 0; network < 2; ++network) {
     networks.push_back({.vni = 100U + network,
                         .has_policy = !has_unmanaged_host && random.draw_chance(0.3),
-                        .omits_tags_to_fit = random.draw_chance(0.2)});
+                        .omits_tags_to_fit = random.draw_chance(0.2),
+                        .has_loss_repair = network < loss_repair_network_count});
     for (int index = 0; index < host_count + 1 - network; ++index) {
       const uint32_t first_tag = index == 0 ? kDeniedTag : index;
       vms.push_back({network,

@@ -37,6 +37,7 @@ struct NetworkSpec {
   uint32_t vni;
   bool has_policy;
   bool omits_tags_to_fit;
+  bool has_loss_repair;
 };
 
 struct VmSpec {
@@ -61,7 +62,7 @@ struct FlowSpec {
 };
 
 struct Fleet {
-  explicit Fleet(Random& random);
+  Fleet(Random& random, int loss_repair_network_count);
 
   int get_host_count() const { return static_cast<int>(hosts.size()); }
   uint32_t get_vni(int vm) const { return networks[vms[vm].network].vni; }

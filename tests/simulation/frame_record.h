@@ -32,6 +32,8 @@ struct FrameRecord {
     int destination;
     /// A string literal.
     std::string_view cause;
+    /// It is in Geneve, on a network with `loss_repair`.
+    bool is_repairable = false;
   };
   /// One stay of the frame in a host.
   struct Visit {

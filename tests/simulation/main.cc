@@ -116,8 +116,11 @@ int run_program(int argument_count, char** argument_values) {
                  "Succeed at the first violation whose kind starts with this text");
   app.add_flag("--share-kernel-port", arguments.options.shares_kernel_port,
                "Configure the engines as on adopted hosts");
+  app.add_option("--loss-repair", arguments.options.loss_repair_network_count,
+                 "How many networks have loss_repair")
+      ->check(CLI::Range(0, 2));
   app.add_flag("--check-resend", arguments.options.checks_resend,
-               "Require that managed hosts send again what an outage has dropped");
+               "Require that loss_repair sends again what an outage has dropped");
   app.add_flag("--require-resend", arguments.options.requires_resend,
                "Require a resend also after a receiver's reboot or a gap's timeout");
   app.add_flag("--trace", arguments.options.is_tracing, "Print every event");

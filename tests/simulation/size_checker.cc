@@ -10,9 +10,10 @@ constexpr Duration kSignalTimeout = 2s;
 /// The same bound while round trips are slow or control messages are lost.
 constexpr Duration kDegradedSignalTimeout = 8s;
 
-size_t get_overhead(wire::Format format, size_t tag_count) {
+size_t get_overhead(wire::Format format, size_t tag_count, bool has_loss_repair) {
   constexpr size_t kBaseOverhead = 20 + 8 + 8 + 14;
-  return kBaseOverhead + (format == wire::kGeneve && tag_count != 0 ? 4 + 4 * tag_count : 0);
+  return kBaseOverhead + (format == wire::kGeneve && tag_count != 0 ? 4 + 4 * tag_count : 0) +
+         (format == wire::kGeneve && has_loss_repair ? 12 : 0);
 }
 
 using Period = std::pair<Instant, Instant>;
@@ -67,7 +68,8 @@ bool is_explained_by_link(World& world, const FrameRecord& frame, uint32_t ip_mt
       }
       for (const std::vector<uint32_t>& tags : vm.tag_history) {
         const size_t overhead = get_overhead(
-            format, world.fleet.networks[vm.network].omits_tags_to_fit ? 0 : tags.size());
+            format, world.fleet.networks[vm.network].omits_tags_to_fit ? 0 : tags.size(),
+            world.fleet.networks[vm.network].has_loss_repair);
         const size_t outer_size = std::max(frame.packet_size + overhead, frame.max_outer_size);
         const Timeline<uint32_t>& path_mtu = link.routes[path.route].mtu;
         if (ip_mtu + overhead < outer_size &&

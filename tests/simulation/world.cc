@@ -51,7 +51,8 @@ void record_pair(World& world, int source, int destination) {
 
 }  // namespace
 
-World::World(uint64_t seed, bool is_tracing) : scheduler(seed, is_tracing) {
+World::World(uint64_t seed, bool is_tracing, int loss_repair_network_count)
+    : scheduler(seed, is_tracing), fleet(scheduler.random, loss_repair_network_count) {
   for (int vm = 0; vm < std::ssize(fleet.vms); ++vm) {
     guests.push_back(std::make_unique<Guest>(*this, vm));
     scheduler.trace("vm{}: network {}, h{}, {} tags", vm, fleet.vms[vm].network,

@@ -12,7 +12,7 @@ namespace overlay::simulation {
 
 /// Everything in one run.
 struct World {
-  World(uint64_t seed, bool is_tracing);
+  World(uint64_t seed, bool is_tracing, int loss_repair_network_count);
 
   /// Adds the current state of every pair to the history. Call after anything that changes it.
   void record_connectivity();
@@ -20,7 +20,7 @@ struct World {
   void start_bursts(int host);
 
   Scheduler scheduler;
-  Fleet fleet{scheduler.random};
+  Fleet fleet;
   History history{fleet};
   DeliveryChecker delivery_checker{*this};
   FilterChecker filter_checker{*this};

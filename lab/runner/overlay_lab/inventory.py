@@ -56,7 +56,8 @@ class Inventory:
                   "action": "allow" if rule.allow else "deny"} for rule in network.rules]
         return format_table({"name": network.name, "vni": network.vni, "rules": rules or None,
                              "default": "deny" if network.default_deny else None,
-                             "omit_tags_to_fit": network.omit_tags_to_fit or None}, "[[network]]")
+                             "omit_tags_to_fit": network.omit_tags_to_fit or None,
+                             "loss_repair": network.loss_repair or None}, "[[network]]")
 
     def _format_vm(self, vm: Vm) -> str:
         port_type = self.get_port_type(vm)

@@ -102,6 +102,7 @@ class Network:
     rules: list[PolicyRule] = field(default_factory=list)
     default_deny: bool = False
     omit_tags_to_fit: bool = False
+    loss_repair: bool = False
     present: bool = True
 
     def __post_init__(self) -> None:

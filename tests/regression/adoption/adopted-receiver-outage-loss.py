@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """VXLAN frames for an adopted host that a brief outage drops must be sent again.
 
-The underlay drops one frame of a flow. With --control, the hosts use Geneve.
+The underlay drops one frame of a network with loss_repair. With --control, the hosts use Geneve.
 """
 
 import os
@@ -30,6 +30,7 @@ def check_loss(fleet, is_control):
 
     sender, receiver = fleet.create_guests(1, 2)
     fleet.apply_guests(sender, receiver)
+    fleet.run_overlayctl("network", "set", "vni-100", "--loss-repair", "true")
     DelayLine(sender.host, receiver.host, get_delay_s)
     for host in (sender.host, receiver.host):
         host.start_daemon()

@@ -11,7 +11,7 @@ FRAME_COUNT = 100
 FAULTY_NUMBER = 50
 
 
-def check_flow(fleet, copy_counts, receiver_build=None):
+def check_flow(fleet, copy_counts, receiver_build=None, has_loss_repair=False):
     """Returns (has_bug, finding) for a flow in Geneve.
 
     The path delivers `copy_counts[i]` copies of transmission `i` of frame FAULTY_NUMBER, and one
@@ -31,6 +31,8 @@ def check_flow(fleet, copy_counts, receiver_build=None):
         return None
 
     fleet.apply_guests(sender, receiver)
+    if has_loss_repair:
+        fleet.run_overlayctl("network", "set", "vni-100", "--loss-repair", "true")
     DelayLine(sender.host, receiver.host, get_delay_s)
     fleet.adopt_hosts(*fleet.hosts)
     if receiver_build:

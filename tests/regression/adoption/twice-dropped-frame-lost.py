@@ -7,4 +7,5 @@ With --control, the underlay drops only the original.
 from adoption_fleet import run_scenario
 from faulty_path import check_flow
 
-run_scenario(lambda fleet, is_control: check_flow(fleet, [0] if is_control else [0, 0]))
+run_scenario(lambda fleet, is_control: check_flow(
+    fleet, [0] if is_control else [0, 0], has_loss_repair=True))

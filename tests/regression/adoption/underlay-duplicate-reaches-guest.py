@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""A numbered packet that the underlay duplicates must reach the guest once.
+"""A packet that the underlay duplicates must reach the guest once.
 
-With --control, the underlay delivers one copy.
+With --control, the network has loss_repair, whose numbers show the duplicate.
 """
 
 from adoption_fleet import run_scenario
 from faulty_path import check_flow
 
-run_scenario(lambda fleet, is_control: check_flow(fleet, [1 if is_control else 2]))
+run_scenario(lambda fleet, is_control: check_flow(fleet, [2], has_loss_repair=is_control))

@@ -22,7 +22,7 @@ chain filter { type filter hook forward priority 0; ip daddr @unreachable drop; 
 
 def test_outage(fleet, is_control, reply_delay=0):
     source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     if reply_delay:
         delay_replies(reply_delay)
         stream = Stream(source, destination)

@@ -14,7 +14,7 @@ DEAD_PORTS = (61441, 61445, 61449, 61453)
 
 def test_fence(fleet, is_control):
     source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     delay_replies(REPLY_DELAY)
     stream = Stream(source, destination, rate=2000, flow_count=64, burst_size=4)
     time.sleep(3)

@@ -437,7 +437,10 @@ class Fleet:
         self.controller.kill()
         self.controller.wait()
 
-    def start_fleet(self, stage=None, extra_inventory=""):
+    def start_fleet(self, stage=None, extra_inventory="", has_loss_repair=False):
+        if has_loss_repair:
+            for name in self.networks:
+                self.networks[name] += "\nloss_repair = true"
         self.start_etcd()
         inventory_path = self.write_inventory(extra_inventory)
         self.run_overlayctl(

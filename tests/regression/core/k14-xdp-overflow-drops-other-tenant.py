@@ -42,7 +42,7 @@ def test_flood(fleet, is_control):
     flood_destination = fleet.add_vm(destination.host, "noisy")
     flood_sources = [fleet.add_vm(fleet.add_host(), "noisy") for _ in range(FLOOD_HOST_COUNT)]
     run_command("ethtool -K r2 tx off")
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     shared_cpus = {random.choice(sorted(os.sched_getaffinity(0)))}
     for thread_id in os.listdir(f"/proc/{destination.host.process.pid}/task"):
         os.sched_setaffinity(int(thread_id), shared_cpus)

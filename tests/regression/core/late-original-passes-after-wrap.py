@@ -21,9 +21,9 @@ FRAME_RATE = 10000
 TAG = b"WRAP"
 TUNSETIFF = 0x400454CA
 IFF_TUN_NO_PI = 0x1001
-# Marks the large tenant packets in Geneve that lack the flag of a retransmission.
+# Marks the large tenant packets in Geneve that lack the critical option of a retransmission.
 RULESET = """table ip underlay { chain select { type filter hook prerouting priority -150;
-iif r1 udp dport 6081 udp length > 400 @th,96,24 != 0xffffff @th,74,1 0 meta mark set 1
+iif r1 udp dport 6081 udp length > 400 @th,96,24 != 0xffffff @th,73,1 0 meta mark set 1
 }
 }
 """
@@ -56,7 +56,7 @@ def start_detour():
 
 def test_wrap(fleet, is_control):
     source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     start_detour()
     sender, receiver = source.open_socket(0), destination.open_socket()
     round_size, sent_count = 8000 if is_control else 8191, 0

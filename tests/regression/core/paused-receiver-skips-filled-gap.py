@@ -15,7 +15,7 @@ PAUSE_COUNT = 4
 
 def test_pause(fleet, is_control):
     source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     delay_replies(REPLY_DELAY)
     stream = Stream(source, destination, rate=2000, flow_count=1, burst_size=4)
     time.sleep(2)

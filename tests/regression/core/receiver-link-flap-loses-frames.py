@@ -18,7 +18,7 @@ def test_link_flap(fleet, is_control):
     destination = fleet.add_vm(fleet.add_host())
     if is_control:
         run_command("sysctl -qw net.ipv4.neigh.r2.unres_qlen_bytes=0")
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     stream = Stream(source, destination, rate=2000, ip_sizes=(1000,), burst_size=4)
     time.sleep(2)
     destination.host.run_command("ip link set eth0 down")

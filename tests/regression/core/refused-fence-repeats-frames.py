@@ -49,7 +49,7 @@ def start_delay_line(name, table, delay):
 
 def test_detour(fleet, is_control):
     source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     start_delay_line("detour", 5, DETOUR_DELAY)
     start_delay_line("reply", 6, DIRECT_DELAY)
     run_command("ip rule add iif r2 to 10.77.1.2 table 6")

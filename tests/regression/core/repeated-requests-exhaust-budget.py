@@ -16,7 +16,7 @@ def test_budget(fleet, is_control):
     hosts = [fleet.add_host() for _ in range(3)]
     source, destination = fleet.add_vm(hosts[0]), fleet.add_vm(hosts[1])
     other_vms = fleet.add_vm(hosts[0], "other"), fleet.add_vm(hosts[2], "other")
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     delay_replies(REPLY_DELAY)
     streams = [
         Stream(source, destination, rate=10000, flow_count=32, burst_size=20),

@@ -11,8 +11,8 @@ from fleet import run_command
 
 TUNSETIFF = 0x400454CA
 IFF_TUN_NO_PI = 0x1001
-# A tenant packet in Geneve, without the flag of a retransmission.
-ORIGINAL_MATCH = "udp dport 6081 @th,96,24 != 0xffffff @th,74,1 0"
+# A tenant packet in Geneve, without the critical option of a retransmission.
+ORIGINAL_MATCH = "udp dport 6081 @th,96,24 != 0xffffff @th,73,1 0"
 
 
 def delay_replies(delay, mtu=1600):

@@ -48,7 +48,7 @@ def start_detour():
 
 def test_restart(fleet, is_control):
     source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     start_detour()
     stream = Stream(source, destination, rate=200, flow_count=1)
     time.sleep(1)

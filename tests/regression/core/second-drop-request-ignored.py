@@ -13,7 +13,7 @@ REPLY_DELAY = 0.4
 
 def test_second_drop(fleet, is_control):
     source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     delay_replies(REPLY_DELAY)
     stream = Stream(source, destination, rate=500, flow_count=1)
     time.sleep(4)

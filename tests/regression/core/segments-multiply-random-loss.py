@@ -15,7 +15,7 @@ MAX_LOST_COUNT = 32
 def test_random_loss(fleet, is_control):
     hosts = [fleet.add_host("underlay_mtu = 9000", mtu=9000) for _ in range(2)]
     source, destination = [fleet.add_vm(host) for host in hosts]
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     if not is_control:
         source.build_udp_frame = functools.partial(source.build_udp_frame, flags=0)
     stream = Stream(source, destination, rate=2000, flow_count=1, ip_sizes=(8800, 100))

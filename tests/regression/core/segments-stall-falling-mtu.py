@@ -20,7 +20,7 @@ def test_falling_mtu(fleet, is_control):
     hosts = [fleet.add_host("underlay_mtu = 9000", mtu=9000) for _ in range(2)]
     source, destination = [fleet.add_vm(host) for host in hosts]
     bystanders = [fleet.add_vm(host, "other") for host in hosts]
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     delay_replies(REPLY_DELAY, mtu=9000)
     bystander_stream = Stream(*bystanders, rate=200, flow_count=64)
     connection = source.open_socket(0)

@@ -26,7 +26,7 @@ def test_splice(fleet, is_control):
     red, blue = [[fleet.add_vm(host, name) for host in hosts] for name in ("red", "blue")]
     for original, clone in zip(red, blue):
         clone.mac, clone.address = original.mac, original.address
-    fleet.start_fleet("switched")
+    fleet.start_fleet("switched", has_loss_repair=True)
     red_sender, blue_sender = red[0].open_socket(), blue[0].open_socket()
     red_receiver = red[1].open_socket()
 

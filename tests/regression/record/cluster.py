@@ -57,6 +57,13 @@ def start_thread(function, *arguments):
     return thread
 
 
+def start_repairing_pair(guests):
+    """Returns a Cluster of two hosts that send Geneve, whose network "red" has loss_repair."""
+    cluster = Cluster(2, {"red": "vni = 100\nloss_repair = true"}, guests, replica_count=1).start()
+    cluster.check_ctl("stage", "switched", "--all", "--wait")
+    return cluster
+
+
 def run_isolated(main):
     """Runs `main` as process 1 of new namespaces. Exits with its result, or 2 on an exception."""
     if os.getpid() != 1:

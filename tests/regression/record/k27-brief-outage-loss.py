@@ -7,12 +7,12 @@ With --control, the outage lasts 1 s, which is long enough for the lanes to paus
 import sys
 import time
 
-from cluster import Cluster, Guest, run_isolated
+from cluster import Guest, run_isolated, start_repairing_pair
 
 
 def main():
     guests = [Guest("client", "red", 1, "h0"), Guest("web", "red", 2, "h1")]
-    cluster = Cluster(2, {"red": "vni = 100"}, guests, replica_count=1).start()
+    cluster = start_repairing_pair(guests)
     traffic = cluster.traffic
     traffic.add_flow("client", "web", frames_per_s=500)
     time.sleep(1)

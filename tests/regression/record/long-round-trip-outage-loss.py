@@ -8,14 +8,14 @@ round trip is 20 ms. With --distant, it is 600 ms, and the flow has 200 frames/s
 import sys
 import time
 
-from cluster import Cluster, Guest, run_isolated
+from cluster import Guest, run_isolated, start_repairing_pair
 
 OUTAGE_COUNT = 3
 
 
 def main():
     guests = [Guest("client", "red", 1, "h0"), Guest("web", "red", 2, "h1")]
-    cluster = Cluster(2, {"red": "vni = 100"}, guests, replica_count=1).start()
+    cluster = start_repairing_pair(guests)
     is_distant = "--distant" in sys.argv
     delay_us = 10_000 if "--control" in sys.argv else 300_000 if is_distant else 150_000
     cluster.add_rule(

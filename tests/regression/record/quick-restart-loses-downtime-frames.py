@@ -9,14 +9,14 @@ import signal
 import sys
 import time
 
-from cluster import Cluster, Guest, get_time, run_isolated
+from cluster import Guest, get_time, run_isolated, start_repairing_pair
 
 RESTART_COUNT = 8
 
 
 def main():
     guests = [Guest("client", "red", 1, "h0"), Guest("web", "red", 2, "h1")]
-    cluster = Cluster(2, {"red": "vni = 100"}, guests, replica_count=1).start()
+    cluster = start_repairing_pair(guests)
     traffic = cluster.traffic
     traffic.add_flow("client", "web", frames_per_s=2000)
     time.sleep(2)

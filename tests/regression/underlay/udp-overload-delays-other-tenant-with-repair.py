@@ -1,0 +1,8 @@
+#!/usr/bin/env python3
+"""Runs udp-overload-delays-other-tenant.py on networks with loss_repair."""
+
+import os
+import sys
+
+SCRIPT_PATH = __file__.replace("-with-repair.py", ".py")
+os.execv(SCRIPT_PATH, [SCRIPT_PATH, "--system", "loss_repair", *sys.argv[1:]])
