@@ -1,6 +1,6 @@
 # On Linux 6.1, an adopted host with conntrack gives one tenant another's fragment
 
-Status: open. Severity 1. Found by a developer who ran [conntrack-merges-tenant-fragments](conntrack-merges-tenant-fragments.md) on Debian 12's kernel.
+Status: fixed. Severity 1. Found by a developer who ran [conntrack-merges-tenant-fragments](conntrack-merges-tenant-fragments.md) on Debian 12's kernel.
 
 **How it shows:** one tenant's guest gets a datagram with 800 bytes of its own and 800 of the other tenant, whose guest gets nothing. Kernel VXLAN does the same.
 
@@ -17,4 +17,6 @@ Status: open. Severity 1. Found by a developer who ran [conntrack-merges-tenant-
 
 A host with `net.bridge.bridge-nf-call-iptables=0` does not reassemble bridged IPv4.
 
-**Test:** `tests/regression/adoption/conntrack-leaks-tenant-fragments.py`, an expected failure. It boots Debian's kernel in QEMU.
+**Fix:** A fragment's addresses carry a secret mask of its bridge during the reassembly. It needs no zone. See [bridge-isolation](../bridge-isolation.md).
+
+**Test:** `tests/regression/adoption/conntrack-leaks-tenant-fragments.py`. It boots Debian's kernel in QEMU.

@@ -1,6 +1,6 @@
 # The output of `nft list ruleset` does not load after a guest's port is gone
 
-Status: open. Severity 3. Found while fixing [saved-ruleset-reload-fails](saved-ruleset-reload-fails.md).
+Status: fixed. Severity 3. Found while fixing [saved-ruleset-reload-fails](saved-ruleset-reload-fails.md).
 
 **Observed:** `nft -f` fails with "Interface does not exist", and changes nothing. Saving only the operator's own tables avoids it.
 
@@ -9,4 +9,6 @@ Status: open. Severity 3. Found while fixing [saved-ruleset-reload-fails](saved-
 **Failed attempt:** The table's keys were the ifindexes with bit 30 set, which `nft` prints as numbers. The test passed. But a ruleset that was saved before a hand-back then loaded afterwards too,
 and its stale table cut off a restarted guest: 0 of 20 frames arrived from a local and from a remote guest, and nothing would repair it. The refusal is the milder fault.
 
-**Test:** `tests/regression/adoption/saved-ruleset-names-removed-port.py`, an expected failure.
+**Fix:** The keys of that attempt, and a loaded copy of the table has no effect, which `saved-ruleset-outlasts-adoption.py` checks. See [bridge-isolation](../bridge-isolation.md).
+
+**Test:** `tests/regression/adoption/saved-ruleset-names-removed-port.py`.

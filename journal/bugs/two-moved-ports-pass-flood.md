@@ -1,6 +1,6 @@
 # While overlayd is down, one flood passes between two ports that come from other bridges
 
-Status: open. Severity 1. Found by a developer. The rest of [moved-port-passes-unlisted-source](moved-port-passes-unlisted-source.md).
+Status: fixed on kernels with `CONFIG_NFT_BRIDGE_META`, such as Debian's, and open on others. Severity 1. Found by a developer. The rest of [moved-port-passes-unlisted-source](moved-port-passes-unlisted-source.md).
 
 **Trigger:** overlayd is down, and two ports move from unrelated bridges to an adopted one. 1 of 20 denied frames arrives. By reading, the same holds for one moved port that is no TAP device,
 or that was itself created while overlayd was down.
@@ -11,6 +11,6 @@ stayed on an unrelated bridge, which must pass. Dropping the first frame of a po
 **Failed attempt:** A rule, added with `nft`, dropped the frames between two TAP devices that were listed on different bridges. No denied frame then passed in the test's case. But 1 of 20 still
 passed between two ports from the same bridge, and a port that moved between two unrelated bridges got 0 of 20. Two ports from one bridge give a rule the same input before and after their move.
 
-**Not tried:** `meta ibrname` would close it, and so would `vlan_filtering` with no default VLAN. The test machines' kernel has neither.
+**Fix:** With that option, a rule matches the names of the adopted bridges. [bridge-isolation](../bridge-isolation.md) has the options for other kernels, none of which closes it.
 
-**Test:** `tests/regression/adoption/two-moved-ports-pass-flood.py`, an expected failure.
+**Test:** `tests/regression/adoption/two-moved-ports-pass-flood.py`, an expected failure on the development kernel. `moved-ports-pass-flood-on-debian.py` runs it on Debian's.

@@ -116,8 +116,7 @@ std::optional<AdoptionRecord> load_adoption_record(const fs::path& directory) {
 void save_adoption_record(const fs::path& state_directory, const AdoptionRecord& record) {
   const nlohmann::json document{{"uplinks", record.uplink_names},
                                 {"uses_clsact", record.hook_type == HookType::kClsact},
-                                {"bridges", record.bridge_names},
-                                {"foreign_bridges", record.foreign_bridge_names}};
+                                {"bridges", record.bridge_names}};
   common::write_file_atomically(state_directory / kFileName, document.dump());
 }
 

@@ -21,7 +21,7 @@ struct AdoptionRecord {
   HookType hook_type = HookType::kTcx;
   /// By VNI, the bridge that last had the network's VXLAN device. overlayd writes them.
   std::map<uint32_t, std::string> bridge_names;
-  /// See PortBinder::get_foreign_bridge_names(). overlayd writes them.
+  /// Only release 0.4.0 saves them. See OtherBridges::import_bridge_names().
   std::set<std::string> foreign_bridge_names;
 
   /// Returns those that exist, and adds one sentence to `problems` for each other.

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <bitset>
+#include <random>
 #include <utility>
 
 #include "bridge/device_identity.h"
@@ -93,17 +94,6 @@ void remove_further_entry(Netlink& netlink, const Steering& steering, const Addr
   }
 }
 
-bool is_linked_to_bridge(const Link& port, std::span<const Link> links) {
-  const Link* peer = port.kind == "veth" ? find_link(links, port.parent_ifindex) : nullptr;
-  return peer != nullptr && peer->master_ifindex != 0;
-}
-
-bool leads_to_other_network(const VxlanNetwork& bridge, std::span<const Link> links) {
-  return std::ranges::any_of(bridge.guest_ports, [&](const Link& port) {
-    return has_tap_mark(port) || is_linked_to_bridge(port, links);
-  });
-}
-
 /// True if a port of `bridge` has the port address or the interface name of a VM of `network`, and
 /// no port of `own_bridge` has. `own_bridge` has the network's VXLAN device, or is null. Where
 /// `bridge` leads to another network, only a port that links two bridges counts.
@@ -140,49 +130,16 @@ void remove_further_sources(const AdoptedNetwork& network, PortEvidence& port) {
   }
 }
 
-/// Blocking any other new bridge could cut the host off.
-bool has_only_local_ports(const VxlanNetwork& bridge) {
-  return bridge.bridge.address_texts.empty() &&
-         std::ranges::all_of(bridge.guest_ports, [](const Link& port) {
-           return port.kind == "tun" || port.kind == "veth" || port.kind == "dummy";
-         });
-}
-
-/// True if an adopted VM's address is no sign of that VM on `bridge`: tenants reuse addresses, and
-/// a firewall bridge lies between a guest and its port.
-bool is_exempt_bridge(const VxlanNetwork& bridge, std::span<const Link> links) {
-  return !has_only_local_ports(bridge) || leads_to_other_network(bridge, links);
-}
-
-bool is_other_bridge(const Link& link, std::span<const VxlanNetwork> vxlan_networks) {
-  return link.kind == "bridge" && std::ranges::none_of(vxlan_networks, [&](const auto& network) {
-           return network.bridge.ifindex == link.ifindex;
-         });
-}
-
-/// Adds the ports of each bridge without the classifier.
-void add_other_ports(std::span<const Link> links, std::span<const VxlanNetwork> vxlan_networks,
-                     io::BridgePortFilter::Contents& contents) {
-  for (const Link& link : links) {
-    if (!is_other_bridge(link, vxlan_networks)) {
-      continue;
-    }
-    const VxlanNetwork bridge = read_bridge(link, 0, links);
-    const bool is_exempt = is_exempt_bridge(bridge, links);
-    for (const Link& port : bridge.guest_ports) {
-      if (is_exempt) {
-        contents.exempt_ifindexes.insert(port.ifindex);
-      }
-    }
-    for (const Link& port : links) {
-      if (port.master_ifindex == link.ifindex) {
-        contents.other_ifindexes.insert(port.ifindex);
-        if (port.kind != "tun") {
-          contents.trunk_ifindexes.insert(port.ifindex);
-        }
-      }
-    }
+/// The segmenter's addresses are random, reach no tenant, and last as long as the adoption.
+io::FragmentMaskSeed get_fragment_mask_seed(std::span<const Link> links) {
+  const Link* input = find_link(links, kSegmenterInputName);
+  const Link* output = input != nullptr ? find_link(links, input->parent_ifindex) : nullptr;
+  if (output == nullptr) {
+    std::random_device device;
+    std::uniform_int_distribution<uint64_t> distribution;
+    return {distribution(device), distribution(device)};
   }
+  return {input->mac, output->mac};
 }
 
 }  // namespace
@@ -203,7 +160,6 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   std::vector<VxlanNetwork> vxlan_networks = find_vxlan_networks(links, fdb_entries);
   if (steering_.get_owner() == kOwnerDaemon) {
     add_bridges_without_tunnel(links, networks, vxlan_networks);
-    add_possible_replacements(links, networks, vxlan_networks);
   }
 
   // A port that has left its network gives up its VM before any other port takes it.
@@ -262,8 +218,7 @@ void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
     VxlanNetwork bridge = read_bridge(link, keeps_vni ? device->second.vni : 0, links);
     // Tenants reuse addresses and names, so the ports of a new bridge do not tell its network.
     if (!networks.contains(bridge.vni) && std::ranges::none_of(networks, [&](const auto& network) {
-          const bool is_candidate =
-              !tunnel_vnis.contains(network.first) && has_only_local_ports(bridge);
+          const bool is_candidate = !tunnel_vnis.contains(network.first) && !is_host_bridge(bridge);
           const auto own = std::ranges::find(vxlan_networks, network.first, &VxlanNetwork::vni);
           const VxlanNetwork* own_bridge = tunnel_vnis.contains(network.first) ? &*own : nullptr;
           return (is_candidate && link.name == network.second.bridge_name &&
@@ -281,115 +236,47 @@ void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
   }
 }
 
-void PortBinder::add_possible_replacements(std::span<const Link> links,
-                                           const AdoptedNetworks& networks,
-                                           std::vector<VxlanNetwork>& vxlan_networks) {
-  const auto without_bridge = std::ranges::find_if(networks, [&](const auto& entry) {
-    const auto& [vni, network] = entry;
-    return !network.policy.allows_all() && network.vms_by_mac.size() > 1 &&
-           !network.bridge_name.empty() && find_link(links, network.bridge_name) == nullptr &&
-           std::ranges::count(vxlan_networks, vni, &VxlanNetwork::vni) == 0;
-  });
-  std::set<std::string> foreign_names;
-  for (const Link& link : links) {
-    if (!is_other_bridge(link, vxlan_networks)) {
-      continue;
-    }
-    if (foreign_bridge_names_.contains(link.name)) {
-      foreign_names.insert(link.name);
-      continue;
-    }
-    VxlanNetwork bridge = read_bridge(link, 0, links);
-    if (bridge.guest_ports.empty() || leads_to_other_network(bridge, links)) {
-      continue;
-    }
-    // has_guest_of() has judged the ports with a derived address.
-    if (without_bridge == networks.end() || !has_only_local_ports(bridge) ||
-        std::ranges::all_of(bridge.guest_ports, has_derived_address)) {
-      foreign_names.insert(link.name);
-      continue;
-    }
-    problems_.push_back(fmt::format(
-        "bridge {} has no VXLAN device and may replace the missing bridge {} of VNI {}, so its "
-        "guests reach nothing",
-        link.name, without_bridge->second.bridge_name, without_bridge->first));
-    vxlan_networks.push_back(std::move(bridge));
-  }
-  // After a reboot, the foreign bridges may not exist yet either.
-  if (without_bridge != networks.end()) {
-    foreign_names.merge(foreign_bridge_names_);
-  }
-  foreign_bridge_names_ = std::move(foreign_names);
-}
-
 void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
                               std::span<const Link> links, const AdoptedNetworks& networks) {
   slot_by_ifindex_.clear();
   new_ifindexes_.clear();
-  std::set<int> ifindexes;
-  std::set<std::pair<uint32_t, uint64_t>> running_vms;
+  io::BridgePortFilter::Contents contents = {.fragment_mask_seed = get_fragment_mask_seed(links)};
+  std::map<uint32_t, size_t> running_vm_counts;
   for (const VxlanNetwork& network : vxlan_networks) {
-    ifindexes.insert(network.vxlan_device.ifindex);
+    contents.adopted_bridge_names.insert(network.bridge.name);
+    contents.attached_ifindexes.insert(network.vxlan_device.ifindex);
     for (const Link& port : network.guest_ports) {
-      slot_by_ifindex_[port.ifindex] = assign_slot(port, network.vni);
-      if (port.has_carrier) {
-        running_vms.emplace(network.vni, steering_.get_slots()[slot_by_ifindex_[port.ifindex]].mac);
+      const uint32_t slot_index = slot_by_ifindex_[port.ifindex] = assign_slot(port, network.vni);
+      if (port.has_carrier && steering_.get_slots()[slot_index].mac != 0) {
+        ++running_vm_counts[network.vni];
       }
       if (attached_ifindexes_.contains(port.ifindex)) {
-        ifindexes.insert(port.ifindex);
+        contents.attached_ifindexes.insert(port.ifindex);
       }
     }
   }
-  ifindexes.erase(0);
-  io::BridgePortFilter::Contents contents = {.attached_ifindexes = std::move(ifindexes)};
-  add_other_ports(links, vxlan_networks, contents);
-  update_excluded_vms(links, contents, running_vms);
+  contents.attached_ifindexes.erase(0);
+
+  const bool is_adopted = steering_.get_owner() == kOwnerDaemon;
+  SeparatedVms separated_vms;
   for (const auto& [vni, network] : networks) {
-    const bool has_bridge = std::ranges::count(vxlan_networks, vni, &VxlanNetwork::vni) != 0;
-    for (const auto& [mac, vm] : network.vms_by_mac) {
-      contents.guest_macs.insert(mac);
-      if (!running_vms.contains({vni, mac}) && !excluded_vms_.contains({vni, mac})) {
-        contents.absent_macs.insert(mac);
-      }
-      contents.listed_macs.insert(mac);
-      contents.listed_macs.insert(vm.extra_macs.begin(), vm.extra_macs.end());
-      if (!has_bridge) {
-        contents.further_macs.insert(vm.extra_macs.begin(), vm.extra_macs.end());
+    if (is_adopted && !network.policy.allows_all()) {
+      separated_vms.exist = true;
+      if (network.vms_by_mac.size() > running_vm_counts[vni] + 1) {
+        separated_vms.absent_vni = vni;
       }
     }
   }
   try {
-    if (steering_.get_owner() == kOwnerDaemon) {
-      filter_.write_table(contents);
+    std::ranges::move(other_bridges_.admit_ports(links, separated_vms, contents),
+                      std::back_inserter(problems_));
+    if (is_adopted) {
+      filter_.write_tables(contents);
     } else {
-      filter_.remove_table();
+      filter_.remove_tables();
     }
   } catch (const std::runtime_error& error) {
     problems_.emplace_back(error.what());
-  }
-}
-
-void PortBinder::update_excluded_vms(std::span<const Link> links,
-                                     const io::BridgePortFilter::Contents& contents,
-                                     const std::set<std::pair<uint32_t, uint64_t>>& running_vms) {
-  std::set<std::pair<int, int>> running_ports;
-  bool has_new_or_idle_port = false;
-  for (const Link& port : links) {
-    if (contents.other_ifindexes.contains(port.ifindex) &&
-        !contents.exempt_ifindexes.contains(port.ifindex)) {
-      const std::pair key(port.master_ifindex, port.ifindex);
-      has_new_or_idle_port |= !port.has_carrier || !other_running_ports_.contains(key);
-      if (port.has_carrier) {
-        running_ports.insert(key);
-      }
-    }
-  }
-  other_running_ports_ = std::move(running_ports);
-  if (has_new_or_idle_port || other_running_ports_.empty()) {
-    excluded_vms_.clear();
-  }
-  if (!other_running_ports_.empty()) {
-    excluded_vms_.insert(running_vms.begin(), running_vms.end());
   }
 }
 

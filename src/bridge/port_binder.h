@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "bridge/other_bridges.h"
 #include "bridge/port_identity.h"
 #include "bridge/steering.h"
 #include "bridge/tunnel_settings.h"
@@ -67,30 +68,16 @@ class PortBinder {
   /// True if such a frame has come since bind_ports().
   bool has_new_evidence() const;
   const AddressMap& get_addresses() const { return addresses_; }
-  /// The other bridges that have had ports while they could replace no network's bridge. No
-  /// network's missing bridge is taken to be one of them.
-  const std::set<std::string>& get_foreign_bridge_names() const { return foreign_bridge_names_; }
-  void set_foreign_bridge_names(std::set<std::string> names) {
-    foreign_bridge_names_ = std::move(names);
-  }
+  OtherBridges& get_other_bridges() { return other_bridges_; }
 
  private:
   /// A bridge stays under the classifier without a VXLAN device. It keeps its VNI unless another
   /// bridge has that one. Otherwise its VNI is 0, which blocks its ports.
   void add_bridges_without_tunnel(std::span<const Link> links, const AdoptedNetworks& networks,
                                   std::vector<VxlanNetwork>& vxlan_networks);
-  /// While the bridge of a network with rules is missing, its guests may be on any new host-only
-  /// bridge. Adds those with VNI 0.
-  void add_possible_replacements(std::span<const Link> links, const AdoptedNetworks& networks,
-                                 std::vector<VxlanNetwork>& vxlan_networks);
   /// Attaches the guests' ports, and only then lets their bridges forward to them.
   void attach_ports(std::span<const VxlanNetwork> vxlan_networks, std::span<const Link> links,
                     const AdoptedNetworks& networks);
-  /// A guest of another bridge that has run at the same time as a VM is not that VM, even after the
-  /// VM has stopped. A new port or one without a carrier may be that of any stopped VM.
-  void update_excluded_vms(std::span<const Link> links,
-                           const io::BridgePortFilter::Contents& contents,
-                           const std::set<std::pair<uint32_t, uint64_t>>& running_vms);
   /// A port can have taught its bridge any address before it was attached.
   void remove_unchecked_entries(std::span<const Link> links);
   /// Removes the bridges' entries that contradict the VMs' addresses, after those have changed.
@@ -136,6 +123,7 @@ class PortBinder {
   std::function<void(int)> on_arrival_;
   std::function<bool(int)> has_held_frames_;
   io::BridgePortFilter filter_;
+  OtherBridges other_bridges_{steering_};
   /// The devices that this process has attached.
   std::set<int> attached_ifindexes_;
   /// The addresses of the static forwarding entries that this process has written.
@@ -144,10 +132,6 @@ class PortBinder {
   std::set<const SteeringSlot*> written_slots_;
   /// The VM address that this process has last removed from each port's slot.
   std::map<const SteeringSlot*, uint64_t> previous_macs_;
-  /// The bridge's and the port's ifindex for each unexempt port of another bridge with a carrier.
-  std::set<std::pair<int, int>> other_running_ports_;
-  /// The VNI and address of each VM that has run on its own bridge beside all those ports.
-  std::set<std::pair<uint32_t, uint64_t>> excluded_vms_;
   /// A copy of the classifier's map.
   AddressMap addresses_ = steering_.get_addresses().list_entries();
   /// The networks whose addresses have not changed since remove_outdated_entries().
@@ -155,7 +139,6 @@ class PortBinder {
   /// The VXLAN device's ifindex and the address, for each entry of pin_awaited_addresses(). The
   /// next process calls make_tunnel_entries_movable() instead.
   std::set<std::pair<int, uint64_t>> pinned_entries_;
-  std::set<std::string> foreign_bridge_names_;
   /// By slot.
   std::map<uint32_t, uint64_t> awaited_claims_;
 

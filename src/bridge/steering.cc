@@ -168,7 +168,7 @@ void Steering::restore_segmenter(Netlink& netlink, std::span<const Link> links) 
 }
 
 void Steering::remove_classifier(Netlink& netlink) {
-  io::BridgePortFilter().remove_table();
+  io::BridgePortFilter().remove_tables();
   for (const Link& link : netlink.list_links()) {
     if (link.name != kSegmenterOutputName) {
       detach_program(link.ifindex, kIngressSite);

@@ -47,7 +47,11 @@ class Steering {
   void attach_uplink(int ifindex);
   /// The device may have been deleted.
   void detach_device(int ifindex);
-  /// For a device that is about to be deleted.
+  /// For a device without the programs.
+  void record_device(int ifindex, const SteeringDevice& device) {
+    devices_.set_entry(ifindex, device);
+  }
+  /// For such a device, or one that is about to be deleted.
   void forget_device(int ifindex) { devices_.remove_entry(ifindex); }
   std::map<int, SteeringDevice> list_devices() const { return devices_.list_entries(); }
 

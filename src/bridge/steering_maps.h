@@ -51,6 +51,8 @@ enum SteeringRole : uint32_t {
   kRoleNewPortHold,
   /// An ifb device.
   kRoleShaper,
+  /// A port without the programs that is known to have no adopted VM. See other_bridges.h.
+  kRoleOtherPort,
 };
 
 /// The keys of hold_device_map.
@@ -64,6 +66,7 @@ struct SteeringDevice {
   /// Of a relay or a bridge: the VXLAN device of its network, or 0. Of kRolePortHold: the port.
   /// Of a VXLAN device: its MTU if a lower device limits that, or 0.
   /// Of kRoleHoldQueue: the device for the packets with kTransmitHoldMark.
+  /// Of kRoleOtherPort: its bridge.
   uint32_t tunnel_ifindex;
   /// Of a VXLAN device whose MTU was raised.
   uint32_t original_mtu;

@@ -194,7 +194,7 @@ void AdoptedPorts::open_classifier() {
     classifier_ = std::make_unique<Classifier>(*std::move(steering), *this);
     classifier_->is_new = is_new;
     if (record_) {
-      classifier_->binder.set_foreign_bridge_names(record_->foreign_bridge_names);
+      classifier_->binder.get_other_bridges().import_bridge_names(record_->foreign_bridge_names);
     }
   }
   if (!classifier_) {
@@ -300,24 +300,6 @@ void AdoptedPorts::save_bridge_names(Classifier& classifier) {
   if (auto record = bridge::load_adoption_record(config_.state_directory)) {
     record->bridge_names = std::move(names);
     bridge::save_adoption_record(config_.state_directory, *record);
-  }
-}
-
-void AdoptedPorts::save_foreign_bridge_names(const Classifier& classifier) {
-  const std::set<std::string>& names = classifier.binder.get_foreign_bridge_names();
-  if (!record_ || std::exchange(record_->foreign_bridge_names, names) == names) {
-    return;
-  }
-  try {
-    if (auto record = bridge::load_adoption_record(config_.state_directory)) {
-      record->foreign_bridge_names = names;
-      std::erase_if(record->foreign_bridge_names, [](const std::string& name) {
-        return !std::ranges::all_of(name, absl::ascii_isascii);
-      });
-      bridge::save_adoption_record(config_.state_directory, *record);
-    }
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("cannot save the adoption record: {}", error.what());
   }
 }
 
@@ -443,6 +425,7 @@ std::optional<std::string> AdoptedPorts::prepare_new_port_hold(Classifier& class
 void AdoptedPorts::bind_ports(Classifier& classifier,
                               std::span<const bridge::FdbEntry> fdb_entries) {
   std::vector<std::string> problems = classifier.host_problems;
+  classifier.binder.get_other_bridges().set_vms_known(host_.data_plane != nullptr);
   // A restarted process leaves the ports as they are until it knows its VMs.
   if (host_.data_plane) {
     if (std::optional<std::string> problem = prepare_new_port_hold(classifier)) {
@@ -465,7 +448,6 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
     std::ranges::move(
         classifier.leaving_guests.follow_tables(classifier.steering, classifier.links),
         std::back_inserter(problems));
-    save_foreign_bridge_names(classifier);
   } else if (classifier.is_new) {
     // After a reboot, no guest may send before its rules are known.
     std::ranges::move(classifier.binder.bind_ports(classifier.links, {}),

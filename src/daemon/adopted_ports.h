@@ -84,7 +84,6 @@ class AdoptedPorts {
   bool should_adopt() const;
   void restore_record(Classifier& classifier);
   void save_bridge_names(Classifier& classifier);
-  void save_foreign_bridge_names(const Classifier& classifier);
   void refresh_links(Classifier& classifier);
   void attach_uplinks(Classifier& classifier);
   /// Returns the problem if the frames of new ports cannot be held.

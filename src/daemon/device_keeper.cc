@@ -257,7 +257,7 @@ class DeviceKeeper {
   LinkWatch link_watch_{loop_, io::tap::PersistentIsolation(/*has_owned_copy=*/true), [] {}, [] {}};
   EventLoop::Timer timer_{loop_, [this] { release_resources(); }};
   io::Poller::Watch watch_ = loop_.watch_descriptor(STDIN_FILENO, [this] { accept_request(); });
-  io::TableBackup port_filter_backup_{"overlayd"};
+  io::TableBackup port_filter_backup_;
   io::Poller::Watch ruleset_watch_ = loop_.watch_descriptor(
       port_filter_backup_.get_descriptor(), [this] { update_port_filter_backup(); });
   std::string backup_error_;

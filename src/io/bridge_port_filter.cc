@@ -1,275 +1,249 @@
 #include "io/bridge_port_filter.h"
 
+#include <net/if.h>
+#include <netinet/in.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
-#include <sys/socket.h>
 
-#include <algorithm>
-#include <array>
+#include <utility>
 
-#include "io/nftables.h"
-#include "wire/bytes.h"
+#include "io/adopted_host_tables.h"
 
 // These conflict with the C library's headers unless they come after them.
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter_bridge.h>
 
 namespace overlay::io {
 namespace {
 
 using namespace nftables;
 
-constexpr const char* kTableName = "overlayd";
-constexpr const char* kAttachedSet = "ports";
-constexpr const char* kExemptSet = "exempt_ports";
-/// The rules fill it with the unattached ports of the attached ports' bridges.
-constexpr const char* kNewPortSet = "new_ports";
-/// The rules add the new ports of other bridges to it.
-constexpr const char* kOtherPortSet = "other_ports";
-/// The rules fill it with the unattached ports that have sent from an address in kAbsentMacSet.
-constexpr const char* kGuestPortSet = "guest_ports";
-/// The same for kGuestMacSet, and the ports that overlayd has not listed yet.
-constexpr const char* kNewGuestPortSet = "new_guest_ports";
-constexpr const char* kAbsentMacSet = "absent_macs";
-constexpr const char* kGuestMacSet = "guest_macs";
-constexpr const char* kFurtherMacSet = "further_macs";
-constexpr const char* kListedMacSet = "listed_macs";
-constexpr const char* kTrunkPortSet = "trunk_ports";
-/// The ports that overlayd has put into kOtherPortSet and not into kTrunkPortSet.
-constexpr const char* kOtherTapSet = "other_taps";
-/// The rules fill it with the unknown ports that have lost a frame to or from kOtherTapSet.
-constexpr const char* kProbedPortSet = "probed_ports";
-/// The destinations of the frames with which every IP stack announces itself.
-constexpr const char* kFloodMacSet = "flood_macs";
-constexpr uint64_t kBroadcastMac = 0xffffffffffff;
-constexpr uint64_t kMldReportMac = 0x333300000016;
-
-struct Chain {
-  const char* name;
-  uint32_t hook;
+struct KeyType {
+  /// The type by which the nft program prints a key.
+  uint32_t number;
+  ByteOrder byte_order;
+  uint32_t size;
 };
 
-/// NF_BR_LOCAL_IN and NF_BR_FORWARD, whose header conflicts with the C library's.
-constexpr Chain kInputChain = {"input", 1};
-constexpr Chain kForwardChain = {"forward", 2};
-/// The types by which the nft program prints a key as an interface or as a MAC address.
-constexpr uint32_t kIfindexType = 20;
-constexpr uint32_t kMacType = 9;
-constexpr uint32_t kMacSize = 6;
+constexpr KeyType kPortKey = {20, ByteOrder::kHost, sizeof(uint32_t)};
+constexpr KeyType kNameKey = {41, ByteOrder::kHost, IFNAMSIZ};
+constexpr KeyType kMacKey = {9, ByteOrder::kBigEndian, ETH_ALEN};
+/// A port's key is its ifindex XOR this. The nft program would print an ifindex as a name, and
+/// refuse the whole saved ruleset once that device is gone.
+constexpr uint32_t kPortKeyFlag = 1 << 30;
+
+struct Set {
+  const char* name;
+  KeyType key_type = kPortKey;
+  uint32_t flags = 0;
+};
+
+constexpr Set kAdoptedBridges = {"adopted_bridges", kNameKey};
+constexpr Set kAttachedPorts = {"ports"};
+/// The rules fill it with the unattached ports of the attached ports' bridges.
+constexpr Set kNewPorts = {"new_ports", kPortKey, NFT_SET_EVAL};
+constexpr Set kOpenBridges = {"open_bridges", kNameKey};
+/// The rules add the new ports of open bridges to it.
+constexpr Set kOpenPorts = {"open_ports", kPortKey, NFT_SET_EVAL};
+constexpr Set kOpenTaps = {"open_taps"};
+constexpr Set kAdmittedPorts = {"admitted_ports"};
+/// The rules fill it with the unknown ports that have lost a frame to or from kOpenTaps.
+constexpr Set kProbedPorts = {"probed_ports", kPortKey, NFT_SET_EVAL};
+/// The destinations of the floods that open a new bridge.
+constexpr Set kFloodMacs = {"flood_macs", kMacKey};
+
 /// A message has one page.
-constexpr size_t kElementsPerMessage = 200;
-constexpr int kSocketBufferSize = 1 << 20;
+constexpr size_t kElementsPerMessage = 100;
 constexpr int kMonitorBufferSize = 4 << 20;
 
-/// The first attribute of every command is the table's name.
-nl_msg* add_command(std::vector<Message>& commands, int command, int flags) {
-  nl_msg* message = commands.emplace_back(make_command(command, flags, NFPROTO_BRIDGE)).get();
-  ::nla_put_string(message, NFTA_TABLE_NAME, kTableName);
-  return message;
+using Keys = std::vector<std::string>;
+
+Keys make_keys(const std::set<int>& ifindexes) {
+  Keys keys;
+  for (const int ifindex : ifindexes) {
+    const uint32_t key = ifindex ^ kPortKeyFlag;
+    keys.emplace_back(reinterpret_cast<const char*>(&key), sizeof key);
+  }
+  return keys;
 }
 
-/// Creates the set if it is missing, and replaces its elements.
-template <typename Key>
-void add_set_commands(std::vector<Message>& commands, const char* name, const std::set<Key>& keys,
-                      uint32_t flags = 0) {
-  constexpr bool kIsMac = std::is_same_v<Key, uint64_t>;
-  nl_msg* message = add_command(commands, NFT_MSG_NEWSET, NLM_F_CREATE);
-  ::nla_put_string(message, NFTA_SET_NAME, name);
-  put_number(message, NFTA_SET_FLAGS, flags);
-  put_number(message, NFTA_SET_KEY_TYPE, kIsMac ? kMacType : kIfindexType);
-  put_number(message, NFTA_SET_KEY_LEN, kIsMac ? kMacSize : sizeof(Key));
-  put_number(message, NFTA_SET_ID, commands.size());
-  // The nft program's record of the keys' byte order: 1 for the host's, and 2 for big-endian.
-  struct [[gnu::packed]] {
-    uint8_t type = 0;
-    uint8_t size = sizeof(uint32_t);
-    uint32_t byte_order = kIsMac ? 2 : 1;
-  } const user_data;
-  ::nla_put(message, NFTA_SET_USERDATA, sizeof user_data, &user_data);
+Keys make_keys(const std::set<std::string>& names) {
+  Keys keys;
+  for (const std::string& name : names) {
+    keys.emplace_back(name).resize(IFNAMSIZ);
+  }
+  return keys;
+}
 
-  const auto put_key = [&](Key key) {
-    if constexpr (kIsMac) {
-      std::array<uint8_t, kMacSize> bytes{};
-      wire::store_mac(bytes.data(), key);
-      ::nla_put(message, NFTA_DATA_VALUE, bytes.size(), bytes.data());
-    } else {
-      ::nla_put_u32(message, NFTA_DATA_VALUE, key);
-    }
-  };
-  ::nla_put_string(add_command(commands, NFT_MSG_DELSETELEM, 0), NFTA_SET_ELEM_LIST_SET, name);
+std::vector<std::pair<Set, Keys>> list_sets(const BridgePortFilter::Contents& contents) {
+  // Every IP stack announces itself with a broadcast or an MLD report.
+  const Keys flood_macs = {std::string(ETH_ALEN, '\xff'), {0x33, 0x33, 0, 0, 0, 0x16}};
+  return {{kAdoptedBridges, make_keys(contents.adopted_bridge_names)},
+          {kAttachedPorts, make_keys(contents.attached_ifindexes)},
+          {kNewPorts, {}},
+          {kOpenBridges, make_keys(contents.open_bridge_names)},
+          {kOpenPorts, make_keys(contents.open_ifindexes)},
+          {kOpenTaps, make_keys(contents.open_tap_ifindexes)},
+          {kAdmittedPorts, make_keys(contents.admitted_ifindexes)},
+          {kProbedPorts, {}},
+          {kFloodMacs, contents.opens_new_bridges ? flood_macs : Keys()}};
+}
+
+void add_set(Batch& batch, const Set& set) {
+  nl_msg* message = batch.add_command(NFPROTO_BRIDGE, NFT_MSG_NEWSET, NLM_F_CREATE);
+  ::nla_put_string(message, NFTA_SET_NAME, set.name);
+  put_number(message, NFTA_SET_FLAGS, set.flags);
+  put_number(message, NFTA_SET_KEY_TYPE, set.key_type.number);
+  put_number(message, NFTA_SET_KEY_LEN, set.key_type.size);
+  put_number(message, NFTA_SET_ID, batch.get_command_count());
+  put_byte_order(message, set.key_type.byte_order);
+}
+
+void replace_elements(Batch& batch, const Set& set, const Keys& keys) {
+  ::nla_put_string(batch.add_command(NFPROTO_BRIDGE, NFT_MSG_DELSETELEM, 0), NFTA_SET_ELEM_LIST_SET,
+                   set.name);
   for (auto key = keys.begin(); key != keys.end();) {
-    message = add_command(commands, NFT_MSG_NEWSETELEM, NLM_F_CREATE);
-    ::nla_put_string(message, NFTA_SET_ELEM_LIST_SET, name);
+    nl_msg* message = batch.add_command(NFPROTO_BRIDGE, NFT_MSG_NEWSETELEM, NLM_F_CREATE);
+    ::nla_put_string(message, NFTA_SET_ELEM_LIST_SET, set.name);
     put_nested(message, NFTA_SET_ELEM_LIST_ELEMENTS, [&] {
-      for (size_t count = 0; count < kElementsPerMessage && key != keys.end(); ++count) {
-        put_nested(message, NFTA_LIST_ELEM,
-                   [&] { put_nested(message, NFTA_SET_ELEM_KEY, [&] { put_key(*key++); }); });
+      for (size_t count = 0; count < kElementsPerMessage && key != keys.end(); ++count, ++key) {
+        put_nested(message, NFTA_LIST_ELEM, [&] {
+          put_nested(message, NFTA_SET_ELEM_KEY, [&] {
+            ::nla_put(message, NFTA_DATA_VALUE, static_cast<int>(key->size()), key->data());
+          });
+        });
       }
     });
   }
 }
 
-enum class Field : uint8_t { kInputPort, kOutputPort, kSourceMac, kDestinationMac };
+enum class Field : uint8_t { kInputPort, kOutputPort, kBridge, kDestinationMac };
 enum class Operation : uint8_t { kIsIn, kIsNotIn, kAddTo };
+using enum Field;
+using enum Operation;
 
 struct SetExpression {
   Field field;
   Operation operation;
-  const char* set_name;
+  Set set;
 };
 
 void put_set_expression(nl_msg* message, const SetExpression& expression) {
-  if (expression.field == Field::kSourceMac || expression.field == Field::kDestinationMac) {
-    put_expression(message, "payload", [&] {
-      put_number(message, NFTA_PAYLOAD_BASE, NFT_PAYLOAD_LL_HEADER);
-      put_number(message, NFTA_PAYLOAD_OFFSET,
-                 expression.field == Field::kSourceMac ? kMacSize : 0);
-      put_number(message, NFTA_PAYLOAD_LEN, kMacSize);
-      put_number(message, NFTA_PAYLOAD_DREG, NFT_REG_1);
-    });
+  if (expression.field == kDestinationMac) {
+    put_payload_load(message, NFT_PAYLOAD_LL_HEADER, 0, ETH_ALEN);
+  } else if (expression.field == kBridge) {
+    put_meta_load(message, NFT_META_BRI_IIFNAME);
   } else {
-    put_expression(message, "meta", [&] {
-      put_number(message, NFTA_META_KEY,
-                 expression.field == Field::kInputPort ? NFT_META_IIF : NFT_META_OIF);
-      put_number(message, NFTA_META_DREG, NFT_REG_1);
-    });
+    put_meta_load(message, expression.field == kInputPort ? NFT_META_IIF : NFT_META_OIF);
+    put_bitwise(message, view_bytes(~uint32_t{0}), view_bytes(kPortKeyFlag));
   }
-  if (expression.operation == Operation::kAddTo) {
+  if (expression.operation == kAddTo) {
     put_expression(message, "dynset", [&] {
-      ::nla_put_string(message, NFTA_DYNSET_SET_NAME, expression.set_name);
+      ::nla_put_string(message, NFTA_DYNSET_SET_NAME, expression.set.name);
       put_number(message, NFTA_DYNSET_OP, NFT_DYNSET_OP_ADD);
       put_number(message, NFTA_DYNSET_SREG_KEY, NFT_REG_1);
     });
   } else {
     put_expression(message, "lookup", [&] {
-      ::nla_put_string(message, NFTA_LOOKUP_SET, expression.set_name);
+      ::nla_put_string(message, NFTA_LOOKUP_SET, expression.set.name);
       put_number(message, NFTA_LOOKUP_SREG, NFT_REG_1);
       put_number(message, NFTA_LOOKUP_FLAGS,
-                 expression.operation == Operation::kIsNotIn ? NFT_LOOKUP_F_INV : 0);
+                 expression.operation == kIsNotIn ? NFT_LOOKUP_F_INV : 0);
     });
   }
 }
 
-void add_rule_command(std::vector<Message>& commands, const Chain& chain,
-                      std::initializer_list<SetExpression> expressions, int verdict) {
-  nl_msg* message = add_command(commands, NFT_MSG_NEWRULE, NLM_F_CREATE | NLM_F_APPEND);
-  ::nla_put_string(message, NFTA_RULE_CHAIN, chain.name);
-  put_nested(message, NFTA_RULE_EXPRESSIONS, [&] {
+void add_set_rule(Batch& batch, const std::string& chain,
+                  std::initializer_list<SetExpression> expressions, int verdict) {
+  batch.add_rule(NFPROTO_BRIDGE, chain, [&](nl_msg* message) {
     for (const SetExpression& expression : expressions) {
       put_set_expression(message, expression);
     }
-    put_expression(message, "immediate", [&] {
-      put_number(message, NFTA_IMMEDIATE_DREG, NFT_REG_VERDICT);
-      put_nested(message, NFTA_IMMEDIATE_DATA, [&] {
-        put_nested(message, NFTA_DATA_VERDICT,
-                   [&] { put_number(message, NFTA_VERDICT_CODE, verdict); });
-      });
+    put_verdict(message, verdict);
+  });
+}
+
+/// The flag tells the mirror that this table has judged the frame.
+void add_forward_hooks(Batch& batch) {
+  const auto add_flag_rule = [&](const char* chain, FlagState old_state, FlagState new_state) {
+    batch.add_rule(NFPROTO_BRIDGE, chain, [&](nl_msg* message) {
+      put_flag_match(message, old_state);
+      put_flag_store(message, new_state);
     });
-  });
-}
-
-/// Creates the chain if it is missing, and removes its rules.
-void add_chain_commands(std::vector<Message>& commands, const Chain& chain) {
-  nl_msg* message = add_command(commands, NFT_MSG_NEWCHAIN, NLM_F_CREATE);
-  ::nla_put_string(message, NFTA_CHAIN_NAME, chain.name);
-  ::nla_put_string(message, NFTA_CHAIN_TYPE, "filter");
-  put_nested(message, NFTA_CHAIN_HOOK, [&] {
-    put_number(message, NFTA_HOOK_HOOKNUM, chain.hook);
-    put_number(message, NFTA_HOOK_PRIORITY, 0);
-  });
-  ::nla_put_string(add_command(commands, NFT_MSG_DELRULE, 0), NFTA_RULE_CHAIN, chain.name);
-}
-
-void add_forward_chain_commands(std::vector<Message>& commands) {
-  add_chain_commands(commands, kForwardChain);
-  const auto add_rule = [&](std::initializer_list<SetExpression> expressions, int verdict) {
-    add_rule_command(commands, kForwardChain, expressions, verdict);
   };
-  using enum Field;
-  using enum Operation;
-  const SetExpression is_from_attached = {kInputPort, kIsIn, kAttachedSet};
-  const SetExpression is_to_attached = {kOutputPort, kIsIn, kAttachedSet};
+  batch.add_chain(NFPROTO_BRIDGE, "forward", Hook{NF_BR_FORWARD, 0});
+  add_saved_copy_rule(batch, NFPROTO_BRIDGE, "forward");
+  batch.add_rule(NFPROTO_BRIDGE, "forward", [](nl_msg* message) {
+    put_flag_match(message, FlagState::kSet);
+    put_verdict(message, NF_ACCEPT);
+  });
+  add_flag_rule("forward", FlagState::kClear, FlagState::kSet);
+  batch.add_chain(NFPROTO_BRIDGE, "clear-flag", Hook{NF_BR_FORWARD, 2});
+  add_flag_rule("clear-flag", FlagState::kSet, FlagState::kClear);
+}
+
+void add_forward_rules(Batch& batch, bool can_match_bridge) {
+  const auto add_rule = [&](std::initializer_list<SetExpression> expressions, int verdict) {
+    add_set_rule(batch, "forward", expressions, verdict);
+  };
+  const SetExpression is_from_attached = {kInputPort, kIsIn, kAttachedPorts};
+  const SetExpression is_to_attached = {kOutputPort, kIsIn, kAttachedPorts};
   add_rule({is_to_attached, is_from_attached}, NF_ACCEPT);
   // The classifier of the attached port gives this frame to no guest.
-  add_rule({is_to_attached, {kInputPort, kAddTo, kNewPortSet}}, NF_ACCEPT);
-  add_rule({is_from_attached, {kOutputPort, kAddTo, kNewPortSet}}, NFT_CONTINUE);
-  add_rule({{kOutputPort, kIsNotIn, kAttachedSet}, is_from_attached}, NF_DROP);
-  add_rule({{kInputPort, kIsIn, kNewPortSet}}, NF_DROP);
-  add_rule({{kOutputPort, kIsIn, kNewPortSet}}, NF_DROP);
-
-  const SetExpression is_from_unexempt = {kInputPort, kIsNotIn, kExemptSet};
-  const SetExpression is_to_unexempt = {kOutputPort, kIsNotIn, kExemptSet};
-  const SetExpression is_from_absent_mac = {kSourceMac, kIsIn, kAbsentMacSet};
-  add_rule({is_from_absent_mac, is_from_unexempt, {kInputPort, kAddTo, kGuestPortSet}},
-           NFT_CONTINUE);
-  add_rule({{kSourceMac, kIsIn, kGuestMacSet},
-            {kInputPort, kIsNotIn, kOtherTapSet},
-            {kInputPort, kIsNotIn, kTrunkPortSet},
-            {kInputPort, kAddTo, kNewGuestPortSet}},
-           NFT_CONTINUE);
-  for (const SetExpression& is_guest_frame : {is_from_absent_mac,
-                                              {kInputPort, kIsIn, kNewGuestPortSet},
-                                              {kOutputPort, kIsIn, kNewGuestPortSet},
-                                              {kSourceMac, kIsIn, kFurtherMacSet},
-                                              {kInputPort, kIsIn, kGuestPortSet},
-                                              {kOutputPort, kIsIn, kGuestPortSet}}) {
-    add_rule({is_guest_frame, is_from_unexempt, is_to_unexempt}, NF_DROP);
+  add_rule({is_to_attached, {kInputPort, kAddTo, kNewPorts}}, NF_ACCEPT);
+  add_rule({is_from_attached, {kOutputPort, kAddTo, kNewPorts}}, NFT_CONTINUE);
+  add_rule({{kOutputPort, kIsNotIn, kAttachedPorts}, is_from_attached}, NF_DROP);
+  if (can_match_bridge) {
+    add_rule({{kBridge, kIsIn, kAdoptedBridges}}, NF_DROP);
+    add_rule({{kBridge, kIsIn, kOpenBridges}}, NF_ACCEPT);
   }
-
-  // A port stays in kOtherPortSet if it moves to an adopted bridge while overlayd is down.
-  for (const Field port : {kInputPort, kOutputPort}) {
-    add_rule({{kSourceMac, kIsIn, kListedMacSet},
-              {port, kIsNotIn, kOtherPortSet},
-              {kInputPort, kIsNotIn, kTrunkPortSet},
-              {kOutputPort, kIsNotIn, kTrunkPortSet}},
+  add_rule({{kInputPort, kIsIn, kNewPorts}}, NF_DROP);
+  add_rule({{kOutputPort, kIsIn, kNewPorts}}, NF_DROP);
+  add_rule({{kInputPort, kIsIn, kAdmittedPorts}, {kOutputPort, kIsIn, kAdmittedPorts}}, NF_ACCEPT);
+  constexpr std::array kDirections = {std::pair(kInputPort, kOutputPort),
+                                      std::pair(kOutputPort, kInputPort)};
+  // A bridge floods to its newest port first. If the TAP device has moved to an adopted bridge, the
+  // later copies of the dropped frame put its sender into kNewPorts.
+  for (const auto& [tap, port] : kDirections) {
+    add_rule({{tap, kIsIn, kOpenTaps},
+              {port, kIsNotIn, kOpenPorts},
+              {port, kIsNotIn, kProbedPorts},
+              {port, kAddTo, kProbedPorts}},
              NF_DROP);
   }
-  // A bridge floods to its newest port first. If the TAP device has moved, the later copies of the
-  // dropped frame put its sender into kNewPortSet.
-  for (const auto& [tap, port] :
-       {std::pair(kInputPort, kOutputPort), std::pair(kOutputPort, kInputPort)}) {
-    add_rule({{tap, kIsIn, kOtherTapSet},
-              {port, kIsNotIn, kOtherPortSet},
-              {port, kIsNotIn, kProbedPortSet},
-              {port, kAddTo, kProbedPortSet}},
-             NF_DROP);
+  for (const auto& [open_port, port] : kDirections) {
+    add_rule({{open_port, kIsIn, kOpenPorts}, {port, kAddTo, kOpenPorts}}, NF_ACCEPT);
   }
-  add_rule({{kOutputPort, kIsIn, kOtherPortSet}, {kInputPort, kAddTo, kOtherPortSet}}, NF_ACCEPT);
-  add_rule({{kInputPort, kIsIn, kOtherPortSet}, {kOutputPort, kAddTo, kOtherPortSet}}, NF_ACCEPT);
-  add_rule({{kInputPort, kIsNotIn, kOtherPortSet}, {kOutputPort, kIsNotIn, kOtherPortSet}},
-           NF_DROP);
+  add_rule({{kInputPort, kIsNotIn, kOpenPorts}, {kOutputPort, kIsNotIn, kOpenPorts}}, NF_DROP);
 }
 
 /// A bridge gives a frame to the host after it has flooded it. An attached port's copy has then put
-/// the sender into kNewPortSet.
-void add_input_chain_commands(std::vector<Message>& commands) {
-  add_chain_commands(commands, kInputChain);
-  using enum Field;
-  using enum Operation;
-  add_rule_command(commands, kInputChain,
-                   {{kDestinationMac, kIsIn, kFloodMacSet},
-                    {kInputPort, kIsNotIn, kAttachedSet},
-                    {kInputPort, kIsNotIn, kNewPortSet},
-                    {kInputPort, kAddTo, kOtherPortSet}},
-                   NFT_CONTINUE);
+/// the sender into kNewPorts.
+void add_input_chain(Batch& batch) {
+  batch.add_chain(NFPROTO_BRIDGE, kUnmirroredChain, Hook{NF_BR_LOCAL_IN, 0});
+  add_set_rule(batch, kUnmirroredChain,
+               {{kDestinationMac, kIsIn, kFloodMacs},
+                {kInputPort, kIsNotIn, kAttachedPorts},
+                {kInputPort, kIsNotIn, kNewPorts},
+                {kInputPort, kAddTo, kOpenPorts}},
+               NFT_CONTINUE);
 }
 
 }  // namespace
 
 nl_sock* BridgePortFilter::get_socket() {
   if (!socket_) {
-    socket_ = open_netlink_socket(NETLINK_NETFILTER);
-    ::nl_socket_disable_seq_check(socket_.get());
-    ::nl_socket_set_buffer_size(socket_.get(), kSocketBufferSize, kSocketBufferSize);
+    socket_ = open_rule_socket();
   }
   return socket_.get();
 }
 
 bool BridgePortFilter::has_table() {
-  std::vector<Message> commands;
-  nl_msg* request = add_command(commands, NFT_MSG_GETTABLE, NLM_F_ACK);
-  check_netlink_result(::nl_send_auto(get_socket(), request), "query nftables");
+  const Message request = make_command(NFT_MSG_GETTABLE, NLM_F_ACK, NFPROTO_BRIDGE);
+  ::nla_put_string(request.get(), NFTA_TABLE_NAME, kAdoptedTableName);
+  check_netlink_result(::nl_send_auto(get_socket(), request.get()), "query nftables");
   // The first call reads the table or an error, and the second the acknowledgement.
   return ::nl_wait_for_ack(get_socket()) >= 0 && ::nl_wait_for_ack(get_socket()) >= 0;
 }
@@ -290,10 +264,8 @@ bool BridgePortFilter::read_foreign_changes() {
   bool is_changed = false;
   const auto read_notification = [&](nlmsghdr* header) {
     const nlattr* table = ::nlmsg_find_attr(header, sizeof(nfgenmsg), NFTA_TABLE_NAME);
-    is_changed |=
-        header->nlmsg_pid != own_port &&
-        static_cast<const nfgenmsg*>(::nlmsg_data(header))->nfgen_family == NFPROTO_BRIDGE &&
-        table != nullptr && ::nla_strcmp(table, kTableName) == 0;
+    is_changed |= header->nlmsg_pid != own_port && table != nullptr &&
+                  ::nla_strcmp(table, kAdoptedTableName) == 0;
   };
   int result = 0;
   while (result >= 0) {
@@ -302,52 +274,57 @@ bool BridgePortFilter::read_foreign_changes() {
   return is_changed || result != -NLE_AGAIN;
 }
 
-void BridgePortFilter::write_table(const Contents& contents) {
-  if (!read_foreign_changes() && contents_ == contents) {
-    return;
+int BridgePortFilter::replace_tables(const Contents& contents) {
+  Batch batch(kAdoptedTableName);
+  reset_adopted_table(batch, NFPROTO_BRIDGE);
+  for (const auto& [set, keys] : list_sets(contents)) {
+    add_set(batch, set);
+    replace_elements(batch, set, keys);
   }
-  const bool is_present = has_table();
-  std::vector<Message> commands;
-  add_command(commands, NFT_MSG_NEWTABLE, NLM_F_CREATE);
-  add_set_commands(commands, kAttachedSet, contents.attached_ifindexes);
-  add_set_commands(commands, kExemptSet, contents.exempt_ifindexes);
-  add_set_commands(commands, kNewPortSet, std::set<int>(), NFT_SET_EVAL);
-  add_set_commands(commands, kOtherPortSet, contents.other_ifindexes, NFT_SET_EVAL);
-  if (!contents_ || !std::ranges::includes(contents.absent_macs, contents_->absent_macs) ||
-      !is_present) {
-    add_set_commands(commands, kGuestPortSet, std::set<int>(), NFT_SET_EVAL);
-  }
-  add_set_commands(commands, kNewGuestPortSet, std::set<int>(), NFT_SET_EVAL);
-  add_set_commands(commands, kAbsentMacSet, contents.absent_macs);
-  add_set_commands(commands, kGuestMacSet, contents.guest_macs);
-  add_set_commands(commands, kFurtherMacSet, contents.further_macs);
-  add_set_commands(commands, kListedMacSet, contents.listed_macs);
-  add_set_commands(commands, kTrunkPortSet, contents.trunk_ifindexes);
-  std::set<int> tap_ifindexes;
-  std::ranges::set_difference(contents.other_ifindexes, contents.trunk_ifindexes,
-                              std::inserter(tap_ifindexes, tap_ifindexes.end()));
-  add_set_commands(commands, kOtherTapSet, tap_ifindexes);
-  add_set_commands(commands, kProbedPortSet, std::set<int>(), NFT_SET_EVAL);
-  add_set_commands(commands, kFloodMacSet, std::set{kBroadcastMac, kMldReportMac});
-  add_forward_chain_commands(commands);
-  add_input_chain_commands(commands);
-  const int result = run_transaction(get_socket(), commands);
-  if (result < 0) {
-    socket_.reset();
+  add_forward_hooks(batch);
+  add_forward_rules(batch, can_match_bridge_);
+  add_input_chain(batch);
+  add_fragment_mask_table(batch, contents.fragment_mask_seed);
+  return batch.run_commands(get_socket());
+}
+
+void BridgePortFilter::write_tables(const Contents& contents) {
+  if (read_foreign_changes()) {
     contents_.reset();
   }
-  check_netlink_result(result, "write the nftables table that keeps frames from new bridge ports");
+  if (contents_ == contents) {
+    return;
+  }
+  const std::optional<Contents> previous = std::exchange(contents_, std::nullopt);
+  if (previous && previous->fragment_mask_seed == contents.fragment_mask_seed) {
+    Batch batch(kAdoptedTableName);
+    for (const auto& [set, keys] : list_sets(contents)) {
+      replace_elements(batch, set, keys);
+    }
+    // It fails if a flush has come in between.
+    if (batch.run_commands(get_socket()) >= 0) {
+      contents_ = contents;
+      return;
+    }
+  }
+  int result = replace_tables(contents);
+  if (result == -NLE_OPNOTSUPP && std::exchange(can_match_bridge_, false)) {
+    result = replace_tables(contents);
+  }
+  check_netlink_result(result, "write the nftables tables that isolate the bridges");
   contents_ = contents;
 }
 
-void BridgePortFilter::remove_table() {
+void BridgePortFilter::remove_tables() {
   contents_.reset();
   monitor_.reset();
   if (has_table()) {
-    std::vector<Message> commands;
-    add_command(commands, NFT_MSG_DELTABLE, 0);
-    check_netlink_result(run_transaction(get_socket(), commands),
-                         "delete the nftables table of the bridges' ports");
+    Batch batch(kAdoptedTableName);
+    for (const uint8_t family : kAdoptedTableFamilies) {
+      batch.remove_table(family);
+    }
+    check_netlink_result(batch.run_commands(get_socket()),
+                         "delete the nftables tables that isolate the bridges");
   }
 }
 

@@ -1,58 +1,57 @@
-// The nftables table `bridge overlayd`. It stays without a process, so a port gets no tenant frame
-// before overlayd has attached its classifier.
+// The nftables table `bridge overlayd`, by which a port of an adopted bridge gets no frame before
+// overlayd has attached its classifier. It names no port, so a saved ruleset always loads.
 //
 // A rule cannot match a port's bridge without CONFIG_NFT_BRIDGE_META. So two unattached ports
 // exchange frames only if one is known to be on another bridge: overlayd has listed it, it has
 // exchanged a frame with such a port, or a complete flood from it has reached no attached port.
 #pragma once
 
-#include <cstdint>
 #include <optional>
 #include <set>
 
-#include "io/netlink.h"
+#include "io/fragment_masks.h"
 
 namespace overlay::io {
 
-/// Its functions throw std::runtime_error.
+/// Also writes the table of fragment_masks.h. Its functions throw std::runtime_error.
 class BridgePortFilter {
  public:
   struct Contents {
+    /// The bridges with the classifier, and those of their ports that have it.
+    std::set<std::string> adopted_bridge_names;
     std::set<int> attached_ifindexes;
-    /// The ports of the bridges without the classifier.
-    std::set<int> other_ifindexes;
-    /// Those of them that may forward frames from `guest_macs` and `further_macs`.
-    std::set<int> exempt_ifindexes;
-    /// A frame from one of these blocks a port that is not in `other_ifindexes`.
-    std::set<uint64_t> guest_macs;
-    /// Those of them whose VM has no running guest on its own bridge. They block the others too.
-    std::set<uint64_t> absent_macs;
-    /// Only the frames from these are dropped, because other owners' guests use them too.
-    std::set<uint64_t> further_macs;
-    /// Those of `other_ifindexes` that are no TAP devices, such as a firewall bridge's veth device.
-    std::set<int> trunk_ifindexes;
-    /// A frame from one of these passes only if both its ports are known to be on another bridge,
-    /// or one is in `trunk_ifindexes`.
-    std::set<uint64_t> listed_macs;
+    /// The bridges on which a new port forwards at once, and their ports.
+    std::set<std::string> open_bridge_names;
+    std::set<int> open_ifindexes;
+    /// Those of `open_ifindexes` that are TAP devices.
+    std::set<int> open_tap_ifindexes;
+    /// The ports of all other bridges that may exchange frames with each other.
+    std::set<int> admitted_ifindexes;
+    /// A bridge that is created later is open.
+    bool opens_new_bridges = true;
+    FragmentMaskSeed fragment_mask_seed = {};
 
     bool operator==(const Contents&) const = default;
   };
 
-  /// Also repairs the table if another writer has changed it. Otherwise equal `contents` cause no
-  /// transaction, because ebtables 1.8.9 fails if one is concurrent.
-  void write_table(const Contents& contents);
-  void remove_table();
+  /// Also repairs the tables if another writer has changed them. Otherwise equal `contents` cause
+  /// no transaction, because ebtables 1.8.9 fails if one is concurrent.
+  void write_tables(const Contents& contents);
+  void remove_tables();
 
  private:
   nl_sock* get_socket();
   bool has_table();
-  /// True if another socket may have changed the table since the last call.
+  /// True if another socket may have changed a table since the last call.
   bool read_foreign_changes();
+  /// Returns a libnl error code.
+  int replace_tables(const Contents& contents);
 
   NetlinkSocket socket_{nullptr, ::nl_socket_free};
   /// What this object has last written.
   std::optional<Contents> contents_;
   NetlinkSocket monitor_{nullptr, ::nl_socket_free};
+  bool can_match_bridge_ = true;
 };
 
 }  // namespace overlay::io

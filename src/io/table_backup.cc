@@ -1,12 +1,12 @@
 #include "io/table_backup.h"
 
+#include <netinet/in.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 
-#include "io/tap/isolation_rules.h"
+#include "io/adopted_host_tables.h"
 
 // These conflict with the C library's headers unless they come after them.
 #include <linux/netfilter.h>
@@ -17,55 +17,56 @@ namespace overlay::io {
 namespace {
 
 using namespace nftables;
+using Object = TableBackup::Object;
 
-/// The first attribute of every command and reply is the table's name.
-Message make_table_command(int command, int flags, const std::string& table_name) {
-  Message message = make_command(command, flags, NFPROTO_BRIDGE);
-  ::nla_put_string(message.get(), NFTA_TABLE_NAME, table_name.c_str());
-  return message;
-}
+constexpr const char* kMarkerName = "overlayd-flush-marker";
 
-std::string get_string(nlmsghdr* header, int type) {
-  const nlattr* attribute = ::nlmsg_find_attr(header, sizeof(nfgenmsg), type);
-  return attribute == nullptr ? "" : ::nla_get_string(attribute);
-}
-
-/// Returns the replies to the dump `request` that belong to `table_name`, as commands that create
-/// the same objects with the attributes `types`.
-std::vector<Message> dump_objects(nl_sock* socket, const Message& request,
-                                  const std::string& table_name, std::initializer_list<int> types) {
-  std::vector<Message> commands;
-  const auto add_command = [&](nlmsghdr* header) {
-    if (get_string(header, NFTA_TABLE_NAME) != table_name) {
+/// Returns the objects of `table_name` that the dump `command` lists, with the attributes `types`.
+std::vector<Object> dump_objects(nl_sock* socket, uint8_t family, int command,
+                                 std::initializer_list<int> types, const char* set_name = nullptr,
+                                 const char* table_name = kAdoptedTableName) {
+  const Message request = make_command(command, NLM_F_DUMP, family);
+  // The table's name is attribute 1 of every command and reply.
+  ::nla_put_string(request.get(), NFTA_TABLE_NAME, table_name);
+  if (set_name != nullptr) {
+    ::nla_put_string(request.get(), NFTA_SET_ELEM_LIST_SET, set_name);
+  }
+  std::vector<Object> objects;
+  const auto add_object = [&](nlmsghdr* header) {
+    const nlattr* table = ::nlmsg_find_attr(header, sizeof(nfgenmsg), NFTA_TABLE_NAME);
+    if (table == nullptr || ::nla_strcmp(table, table_name) != 0) {
       return;
     }
-    const Message command = make_table_command(NFNL_MSG_TYPE(header->nlmsg_type),
-                                               NLM_F_CREATE | NLM_F_APPEND, table_name);
-    nl_msg* message =
-        commands.emplace_back(::nlmsg_convert(::nlmsg_hdr(command.get())), ::nlmsg_free).get();
-    ::nlmsg_expand(message, ::nlmsg_hdr(message)->nlmsg_len + header->nlmsg_len + NLA_HDRLEN * 2);
+    Object& object = objects.emplace_back(Object{family, NFNL_MSG_TYPE(header->nlmsg_type)});
     for (const int type : types) {
       if (const nlattr* attribute = ::nlmsg_find_attr(header, sizeof(nfgenmsg), type)) {
-        ::nla_put(message, attribute->nla_type, ::nla_len(attribute), ::nla_data(attribute));
+        object.attributes[type].assign(static_cast<const char*>(::nla_data(attribute)),
+                                       ::nla_len(attribute));
       }
     }
   };
-  const std::string operation = "read the nftables table bridge " + table_name;
-  check_netlink_result(::nl_send_auto(socket, request.get()), operation);
-  check_netlink_result(receive_messages(socket, add_command), operation);
-  return commands;
+  constexpr std::string_view kOperation = "read the nftables tables";
+  check_netlink_result(::nl_send_auto(socket, request.get()), kOperation);
+  check_netlink_result(receive_messages(socket, add_object), kOperation);
+  return objects;
+}
+
+bool has_table(nl_sock* socket, uint8_t family, const char* name) {
+  return !dump_objects(socket, family, NFT_MSG_GETTABLE, {}, nullptr, name).empty();
+}
+
+nlattr* find_attribute(void* data, size_t size, int type) {
+  return ::nla_find(static_cast<nlattr*>(data), static_cast<int>(size), type);
 }
 
 /// Linux lists a timeout in each dynset expression, but refuses one for a set without timeouts.
-void remove_dynset_timeouts(const Message& rule) {
+void remove_dynset_timeouts(std::string& expressions) {
   const auto find_nested = [](const nlattr* parent, int type) {
-    return ::nla_find(static_cast<nlattr*>(::nla_data(parent)), ::nla_len(parent), type);
+    return find_attribute(::nla_data(parent), ::nla_len(parent), type);
   };
-  const nlattr* list =
-      ::nlmsg_find_attr(::nlmsg_hdr(rule.get()), sizeof(nfgenmsg), NFTA_RULE_EXPRESSIONS);
-  int size = ::nla_len(list);
-  for (auto* expression = static_cast<nlattr*>(::nla_data(list)); ::nla_ok(expression, size) != 0;
-       expression = ::nla_next(expression, &size)) {
+  int size = static_cast<int>(expressions.size());
+  for (auto* expression = reinterpret_cast<nlattr*>(expressions.data());
+       ::nla_ok(expression, size) != 0; expression = ::nla_next(expression, &size)) {
     if (::nla_strcmp(find_nested(expression, NFTA_EXPR_NAME), "dynset") != 0) {
       continue;
     }
@@ -76,24 +77,89 @@ void remove_dynset_timeouts(const Message& rule) {
   }
 }
 
-bool has_table(nl_sock* socket, const std::string& name) {
-  return !dump_objects(socket, make_command(NFT_MSG_GETTABLE, NLM_F_DUMP, NFPROTO_BRIDGE), name, {})
-              .empty();
+/// Returns the objects in an order in which they can be created.
+std::vector<Object> dump_tables(nl_sock* socket) {
+  std::vector<Object> objects;
+  const auto append_objects = [&](std::vector<Object> more) {
+    std::ranges::move(more, std::back_inserter(objects));
+  };
+  for (const uint8_t family : kAdoptedTableFamilies) {
+    if (!has_table(socket, family, kAdoptedTableName)) {
+      continue;
+    }
+    for (const Object& set : dump_objects(socket, family, NFT_MSG_GETSET,
+                                          {NFTA_SET_NAME, NFTA_SET_FLAGS, NFTA_SET_KEY_TYPE,
+                                           NFTA_SET_KEY_LEN, NFTA_SET_USERDATA})) {
+      objects.push_back(set);
+      append_objects(dump_objects(socket, family, NFT_MSG_GETSETELEM,
+                                  {NFTA_SET_ELEM_LIST_SET, NFTA_SET_ELEM_LIST_ELEMENTS},
+                                  set.attributes.at(NFTA_SET_NAME).c_str()));
+    }
+    append_objects(dump_objects(socket, family, NFT_MSG_GETCHAIN,
+                                {NFTA_CHAIN_NAME, NFTA_CHAIN_HOOK, NFTA_CHAIN_TYPE}));
+    for (Object& rule :
+         dump_objects(socket, family, NFT_MSG_GETRULE, {NFTA_RULE_CHAIN, NFTA_RULE_EXPRESSIONS})) {
+      remove_dynset_timeouts(rule.attributes.at(NFTA_RULE_EXPRESSIONS));
+      objects.push_back(std::move(rule));
+    }
+  }
+  return objects;
 }
 
-void run_table_command(nl_sock* socket, int command, const std::string& name) {
-  std::vector<Message> commands;
-  commands.push_back(make_table_command(command, 0, name));
-  check_netlink_result(run_transaction(socket, commands),
-                       "update the nftables table bridge " + name);
+bool is_chain(const Object& object, std::string_view name) {
+  return object.command == NFT_MSG_NEWCHAIN &&
+         object.attributes.at(NFTA_CHAIN_NAME).c_str() == name;
+}
+
+bool has_chain(const std::vector<Object>& objects, std::string_view name) {
+  return std::ranges::any_of(objects, [&](const Object& object) { return is_chain(object, name); });
+}
+
+bool has_rules(const std::vector<Object>& objects, uint8_t family) {
+  return std::ranges::any_of(objects, [&](const Object& object) {
+    return object.family == family && object.command == NFT_MSG_NEWRULE;
+  });
+}
+
+/// Makes a chain run directly after its original.
+Object make_mirror_object(Object object) {
+  if (is_chain(object, kUnmirroredChain)) {
+    object.attributes.erase(NFTA_CHAIN_HOOK);
+  } else if (object.command == NFT_MSG_NEWCHAIN && object.attributes.contains(NFTA_CHAIN_HOOK)) {
+    std::string& hook = object.attributes.at(NFTA_CHAIN_HOOK);
+    auto* priority = static_cast<uint32_t*>(
+        ::nla_data(find_attribute(hook.data(), hook.size(), NFTA_HOOK_PRIORITY)));
+    *priority = htonl(ntohl(*priority) + 1);
+  }
+  return object;
+}
+
+void add_object(Batch& batch, const Object& object) {
+  nl_msg* message = batch.add_command(object.family, object.command, NLM_F_CREATE | NLM_F_APPEND);
+  if (object.command == NFT_MSG_NEWSET) {
+    put_number(message, NFTA_SET_ID, batch.get_command_count());
+  }
+  for (const auto& [type, payload] : object.attributes) {
+    const int size = static_cast<int>(payload.size());
+    ::nlmsg_expand(message, ::nlmsg_hdr(message)->nlmsg_len + ::nla_total_size(size));
+    ::nla_put(message, type, size, payload.data());
+  }
+}
+
+void reset_tables(Batch& batch, uint32_t flags) {
+  for (const uint8_t family : kAdoptedTableFamilies) {
+    batch.remove_table(family, flags);
+    batch.add_table(family, flags);
+  }
+}
+
+void add_marker_command(Batch& batch, int command) {
+  batch.add_command(NFPROTO_BRIDGE, command, 0, kMarkerName);
 }
 
 }  // namespace
 
-TableBackup::TableBackup(std::string table_name)
-    : table_name_(std::move(table_name)),
-      marker_name_(table_name_ + "-flush-marker"),
-      monitor_(open_netlink_socket(NETLINK_NETFILTER)) {
+TableBackup::TableBackup() : monitor_(open_netlink_socket(NETLINK_NETFILTER)) {
   // It fails without CAP_NET_ADMIN, and then update_backup() reports that.
   ::nl_socket_add_membership(monitor_.get(), NFNLGRP_NFTABLES);
 }
@@ -103,69 +169,78 @@ int TableBackup::get_descriptor() const { return ::nl_socket_get_fd(monitor_.get
 void TableBackup::update_backup(bool is_required) {
   while (::recv(get_descriptor(), nullptr, 0, MSG_DONTWAIT) >= 0 || errno == ENOBUFS) {
   }
-  if (!is_required && commands_.empty()) {
+  if (!is_required && objects_.empty()) {
     return;
   }
-  const NetlinkSocket socket = tap::open_rule_socket();
+  // A failed dump can leave replies in its socket.
+  const NetlinkSocket socket = open_rule_socket();
   const uint32_t generation = get_generation(socket.get());
-  const bool is_present = has_table(socket.get(), table_name_);
-  const bool has_marker = has_table(socket.get(), marker_name_);
-  if (get_generation(socket.get()) != generation) {
-    return;  // The concurrent transaction causes another call.
-  }
-  if (is_required && is_present) {
-    save_table(socket.get(), generation);
-    if (!has_marker && !commands_.empty()) {
-      run_table_command(socket.get(), NFT_MSG_NEWTABLE, marker_name_);
-    }
-  } else if (is_required && !has_marker && !commands_.empty()) {
-    restore_table(socket.get());
-  } else {
-    commands_.clear();
-    if (has_marker) {
-      run_table_command(socket.get(), NFT_MSG_DELTABLE, marker_name_);
-    }
+  const bool has_marker = has_table(socket.get(), NFPROTO_BRIDGE, kMarkerName);
+  std::vector<Object> objects = dump_tables(socket.get());
+  const bool is_deleted = has_marker && !has_table(socket.get(), NFPROTO_BRIDGE, kAdoptedTableName);
+  // Release 0.4.0 writes no inet table, and neither chain for saved copies.
+  const bool is_in_force =
+      has_rules(objects, NFPROTO_BRIDGE) &&
+      (has_rules(objects, NFPROTO_INET) || !has_rules(objects_, NFPROTO_INET)) &&
+      (has_chain(objects, kSavedCopyChain) || !has_chain(objects, kMergedSavedCopyChain));
+  if (!is_required || is_deleted) {
+    discard_backup(has_marker, generation);
+  } else if (is_in_force) {
+    save_tables(std::move(objects), has_marker, generation);
+  } else if (!objects_.empty()) {
+    restore_tables(generation);
   }
 }
 
-void TableBackup::save_table(nl_sock* socket, uint32_t generation) {
-  const auto dump_table = [&](int command, std::initializer_list<int> types) {
-    return dump_objects(socket, make_table_command(command, NLM_F_DUMP, table_name_), table_name_,
-                        types);
-  };
-  std::vector<Message> commands;
-  // With NLM_F_EXCL, a restoration cannot overwrite a table that its writer has just created.
-  commands.push_back(make_table_command(NFT_MSG_NEWTABLE, NLM_F_EXCL, table_name_));
-  commands.push_back(make_table_command(NFT_MSG_NEWTABLE, 0, marker_name_));
-  const auto append_commands = [&](std::vector<Message> more) {
-    std::ranges::move(more, std::back_inserter(commands));
-  };
-  for (Message& set : dump_table(NFT_MSG_GETSET, {NFTA_SET_NAME, NFTA_SET_FLAGS, NFTA_SET_KEY_TYPE,
-                                                  NFTA_SET_KEY_LEN, NFTA_SET_USERDATA})) {
-    put_number(set.get(), NFTA_SET_ID, commands.size());
-    const Message request = make_table_command(NFT_MSG_GETSETELEM, NLM_F_DUMP, table_name_);
-    ::nla_put_string(request.get(), NFTA_SET_ELEM_LIST_SET,
-                     get_string(::nlmsg_hdr(set.get()), NFTA_SET_NAME).c_str());
-    commands.push_back(std::move(set));
-    append_commands(dump_objects(socket, request, table_name_,
-                                 {NFTA_SET_ELEM_LIST_SET, NFTA_SET_ELEM_LIST_ELEMENTS}));
+void TableBackup::save_tables(std::vector<Object> objects, bool has_marker, uint32_t generation) {
+  Batch batch(mirror_name_);
+  if (objects != objects_) {
+    reset_tables(batch, NFT_TABLE_F_OWNER);
+    for (const Object& object : objects) {
+      add_object(batch, make_mirror_object(object));
+    }
   }
-  append_commands(dump_table(
-      NFT_MSG_GETCHAIN, {NFTA_CHAIN_NAME, NFTA_CHAIN_HOOK, NFTA_CHAIN_POLICY, NFTA_CHAIN_TYPE}));
-  std::vector<Message> rules =
-      dump_table(NFT_MSG_GETRULE, {NFTA_RULE_CHAIN, NFTA_RULE_EXPRESSIONS});
-  if (!rules.empty() && get_generation(socket) == generation) {
-    std::ranges::for_each(rules, remove_dynset_timeouts);
-    append_commands(std::move(rules));
-    commands_ = std::move(commands);
+  if (!has_marker) {
+    add_marker_command(batch, NFT_MSG_NEWTABLE);
+  }
+  if (run_batch(batch, generation)) {
+    objects_ = std::move(objects);
   }
 }
 
-void TableBackup::restore_table(nl_sock* socket) {
-  const int result = run_transaction(socket, commands_);
-  if (result != -NLE_EXIST) {
-    check_netlink_result(result, "restore the nftables table bridge " + table_name_);
+void TableBackup::restore_tables(uint32_t generation) {
+  Batch batch(kAdoptedTableName);
+  reset_tables(batch, 0);
+  for (const Object& object : objects_) {
+    add_object(batch, object);
   }
+  add_marker_command(batch, NFT_MSG_NEWTABLE);
+  run_batch(batch, generation);
+}
+
+void TableBackup::discard_backup(bool has_marker, uint32_t generation) {
+  Batch batch(mirror_name_);
+  if (!objects_.empty()) {
+    for (const uint8_t family : kAdoptedTableFamilies) {
+      batch.remove_table(family, NFT_TABLE_F_OWNER);
+    }
+  }
+  if (has_marker) {
+    add_marker_command(batch, NFT_MSG_DELTABLE);
+  }
+  if (run_batch(batch, generation)) {
+    objects_.clear();
+  }
+}
+
+bool TableBackup::run_batch(const Batch& batch, uint32_t generation) {
+  const int result = batch.run_commands(socket_.get(), generation);
+  // The concurrent transaction causes another update_backup().
+  if (result < 0 && get_generation(socket_.get()) != generation) {
+    return false;
+  }
+  check_netlink_result(result, "write the backup of the nftables tables");
+  return true;
 }
 
 }  // namespace overlay::io

@@ -1,9 +1,11 @@
-// Restores an nftables table of the bridge family after `nft flush ruleset`.
+// Keeps the tables of adopted_host_tables.h in force through `nft flush ruleset`.
 //
-// An empty marker table distinguishes a flush, which deletes it too, from a deletion of the table
-// by its writer. The restored table has no owner, so its writer can update or delete it.
+// It owns a mirror of each, which a flush leaves, and then restores the originals, which outlast
+// this process. An empty marker table distinguishes a flush, which deletes it too, from a deletion
+// of the tables by their writer.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "io/nftables.h"
@@ -13,23 +15,38 @@ namespace overlay::io {
 /// Its functions throw std::runtime_error.
 class TableBackup {
  public:
-  explicit TableBackup(std::string table_name);
+  TableBackup();
 
   /// Readable after any nftables transaction, until the next update_backup().
   int get_descriptor() const;
-  /// Saves the table, or restores it if a flush has deleted it. Discards the backup if
+  /// Saves the tables, or restores them if a flush has deleted them. Discards the backup if
   /// `is_required` is false.
   void update_backup(bool is_required);
 
- private:
-  void save_table(nl_sock* socket, uint32_t generation);
-  void restore_table(nl_sock* socket);
+  /// A command that creates a set, its elements, a chain or a rule.
+  struct Object {
+    uint8_t family;
+    int command;
+    /// By type, without the table's name.
+    std::map<int, std::string> attributes;
 
-  std::string table_name_;
-  std::string marker_name_;
+    bool operator==(const Object&) const = default;
+  };
+
+ private:
+  /// Each of these does nothing if a transaction has ended `generation`.
+  void save_tables(std::vector<Object> objects, bool has_marker, uint32_t generation);
+  void restore_tables(uint32_t generation);
+  void discard_backup(bool has_marker, uint32_t generation);
+  /// Returns false in that case.
+  bool run_batch(const nftables::Batch& batch, uint32_t generation);
+
   NetlinkSocket monitor_;
-  /// The commands that create the table's sets, chains and rules. Empty without a backup.
-  std::vector<nftables::Message> commands_;
+  /// The owner of the mirrors.
+  NetlinkSocket socket_ = nftables::open_rule_socket();
+  std::string mirror_name_ = nftables::make_owned_table_name("overlayd-mirror", socket_.get());
+  /// Empty without a backup.
+  std::vector<Object> objects_;
 };
 
 }  // namespace overlay::io

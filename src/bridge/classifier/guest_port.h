@@ -270,8 +270,9 @@ inline bool is_from_unattached_port(const __sk_buff* skb, State& state,
     return false;
   }
   if (origin == nullptr) {
+    const SteeringDevice* ingress = find_value(device_map, skb->ingress_ifindex);
     return skb->ingress_ifindex != 0 && skb->mark != kReleasedMark &&
-           find_value(device_map, skb->ingress_ifindex) == nullptr;
+           (ingress == nullptr || ingress->role == kRoleOtherPort);
   }
   // A port gets its entry in device_map before its programs.
   Slot* source = origin->role == kRoleGuest ? find_value(slot_map, origin->slot) : nullptr;

@@ -25,7 +25,6 @@ constexpr int kBridgePriority = -300;
 constexpr int kInetPriority = -450;
 /// NF_ARP_IN.
 constexpr uint32_t kArpInputHook = 0;
-constexpr int kSocketBufferSize = 1 << 20;
 /// The types by which the nft program prints keys, and the width of one in a concatenation.
 constexpr uint32_t kIfindexType = 20;
 constexpr uint32_t kMacType = 9;
@@ -49,25 +48,6 @@ uint32_t get_key_size(PortSet set) {
   return set == PortSet::kClosedForMac ? sizeof(SetKey) : sizeof(SetKey::ifindex);
 }
 
-void put_meta_load(nl_msg* message, uint32_t key) {
-  put_expression(message, "meta", [&] {
-    put_number(message, NFTA_META_KEY, key);
-    put_number(message, NFTA_META_DREG, NFT_REG_1);
-  });
-}
-
-void put_value(nl_msg* message, int type, const auto& value) {
-  put_nested(message, type, [&] { ::nla_put(message, NFTA_DATA_VALUE, sizeof(value), &value); });
-}
-
-void put_comparison(nl_msg* message, uint32_t operation, const auto& value) {
-  put_expression(message, "cmp", [&] {
-    put_number(message, NFTA_CMP_SREG, NFT_REG_1);
-    put_number(message, NFTA_CMP_OP, operation);
-    put_value(message, NFTA_CMP_DATA, value);
-  });
-}
-
 void put_lookup(nl_msg* message, PortSet set) {
   put_expression(message, "lookup", [&] {
     ::nla_put_string(message, NFTA_LOOKUP_SET, get_set_name(set));
@@ -75,59 +55,31 @@ void put_lookup(nl_msg* message, PortSet set) {
   });
 }
 
-void put_drop_verdict(nl_msg* message) {
-  put_expression(message, "immediate", [&] {
-    put_number(message, NFTA_IMMEDIATE_DREG, NFT_REG_VERDICT);
-    put_nested(message, NFTA_IMMEDIATE_DATA, [&] {
-      put_nested(message, NFTA_DATA_VERDICT,
-                 [&] { put_number(message, NFTA_VERDICT_CODE, NF_DROP); });
-    });
-  });
-}
-
 /// `meta pkttype set other`.
 void put_packet_type_rule(nl_msg* message) {
-  put_expression(message, "immediate", [&] {
-    put_number(message, NFTA_IMMEDIATE_DREG, NFT_REG_1);
-    put_nested(message, NFTA_IMMEDIATE_DATA,
-               [&] { ::nla_put_u8(message, NFTA_DATA_VALUE, PACKET_OTHERHOST); });
-  });
-  put_expression(message, "meta", [&] {
-    put_number(message, NFTA_META_KEY, NFT_META_PKTTYPE);
-    put_number(message, NFTA_META_SREG, NFT_REG_1);
-  });
+  put_immediate(message, view_bytes(uint8_t{PACKET_OTHERHOST}));
+  put_meta_store(message, NFT_META_PKTTYPE);
 }
 
 /// `meta priority set kLanPriority`.
 void put_lan_priority_rule(nl_msg* message) {
-  put_expression(message, "immediate", [&] {
-    put_number(message, NFTA_IMMEDIATE_DREG, NFT_REG_1);
-    put_value(message, NFTA_IMMEDIATE_DATA, kLanPriority);
-  });
-  put_expression(message, "meta", [&] {
-    put_number(message, NFTA_META_KEY, NFT_META_PRIORITY);
-    put_number(message, NFTA_META_SREG, NFT_REG_1);
-  });
+  put_immediate(message, view_bytes(kLanPriority));
+  put_meta_store(message, NFT_META_PRIORITY);
 }
 
 /// `ether daddr 01:80:c2:00:00:00-01:80:c2:00:00:0f drop`.
 void put_link_local_rule(nl_msg* message) {
-  put_expression(message, "payload", [&] {
-    put_number(message, NFTA_PAYLOAD_DREG, NFT_REG_1);
-    put_number(message, NFTA_PAYLOAD_BASE, NFT_PAYLOAD_LL_HEADER);
-    put_number(message, NFTA_PAYLOAD_OFFSET, 0);
-    put_number(message, NFTA_PAYLOAD_LEN, ETH_ALEN);
-  });
-  put_comparison(message, NFT_CMP_GTE, LinkTable::Mac{0x01, 0x80, 0xc2, 0, 0, 0x00});
-  put_comparison(message, NFT_CMP_LTE, LinkTable::Mac{0x01, 0x80, 0xc2, 0, 0, 0x0f});
-  put_drop_verdict(message);
+  put_payload_load(message, NFT_PAYLOAD_LL_HEADER, 0, ETH_ALEN);
+  put_comparison(message, NFT_CMP_GTE, view_bytes(LinkTable::Mac{0x01, 0x80, 0xc2, 0, 0, 0x00}));
+  put_comparison(message, NFT_CMP_LTE, view_bytes(LinkTable::Mac{0x01, 0x80, 0xc2, 0, 0, 0x0f}));
+  put_verdict(message, NF_DROP);
 }
 
 /// `iif @closed drop` or `iif . ether daddr @closed-for-mac drop`, and their reverses for output.
 void put_drop_rule(nl_msg* message, PortSet set, bool is_input) {
   if (set == PortSet::kUnbridged && is_input) {
     put_meta_load(message, NFT_META_PKTTYPE);
-    put_comparison(message, NFT_CMP_EQ, uint8_t{PACKET_HOST});
+    put_comparison(message, NFT_CMP_EQ, view_bytes(uint8_t{PACKET_HOST}));
   }
   put_meta_load(message, is_input ? NFT_META_IIF : NFT_META_OIF);
   if (set == PortSet::kClosedForMac) {
@@ -139,39 +91,14 @@ void put_drop_rule(nl_msg* message, PortSet set, bool is_input) {
     });
   }
   put_lookup(message, set);
-  put_drop_verdict(message);
+  put_verdict(message, NF_DROP);
 }
 
 /// `ip frag-off & 0x3fff != 0` or `exthdr frag exists`, and then `iif @untracked notrack`.
 void put_untracked_fragment_rule(nl_msg* message, uint16_t ether_type) {
   put_meta_load(message, NFT_META_PROTOCOL);
-  put_comparison(message, NFT_CMP_EQ, htons(ether_type));
-  if (ether_type == wire::kEtherTypeIpv4) {
-    put_expression(message, "payload", [&] {
-      put_number(message, NFTA_PAYLOAD_DREG, NFT_REG_1);
-      put_number(message, NFTA_PAYLOAD_BASE, NFT_PAYLOAD_NETWORK_HEADER);
-      put_number(message, NFTA_PAYLOAD_OFFSET, 6);
-      put_number(message, NFTA_PAYLOAD_LEN, sizeof(uint16_t));
-    });
-    put_expression(message, "bitwise", [&] {
-      put_number(message, NFTA_BITWISE_SREG, NFT_REG_1);
-      put_number(message, NFTA_BITWISE_DREG, NFT_REG_1);
-      put_number(message, NFTA_BITWISE_LEN, sizeof(uint16_t));
-      put_value(message, NFTA_BITWISE_MASK,
-                htons(wire::kMoreFragments | wire::kFragmentOffsetMask));
-      put_value(message, NFTA_BITWISE_XOR, uint16_t{0});
-    });
-    put_comparison(message, NFT_CMP_NEQ, uint16_t{0});
-  } else {
-    put_expression(message, "exthdr", [&] {
-      put_number(message, NFTA_EXTHDR_DREG, NFT_REG_1);
-      ::nla_put_u8(message, NFTA_EXTHDR_TYPE, IPPROTO_FRAGMENT);
-      put_number(message, NFTA_EXTHDR_OFFSET, 0);
-      put_number(message, NFTA_EXTHDR_LEN, 1);
-      put_number(message, NFTA_EXTHDR_FLAGS, NFT_EXTHDR_F_PRESENT);
-    });
-    put_comparison(message, NFT_CMP_EQ, uint8_t{1});
-  }
+  put_comparison(message, NFT_CMP_EQ, view_bytes(htons(ether_type)));
+  put_fragment_match(message, ether_type == wire::kEtherTypeIpv4);
   put_meta_load(message, NFT_META_IIF);
   put_lookup(message, PortSet::kUntracked);
   put_nested(message, NFTA_LIST_ELEM,
@@ -200,40 +127,6 @@ std::string get_chain_name(const MarkedInput& input) {
                      fmt::join(std::vector<uint8_t>(input.name.begin(), input.name.end()), ""));
 }
 
-nl_msg* RuleBatch::add_command(uint8_t family, int command, int flags) {
-  nl_msg* message = commands_.emplace_back(make_command(command, flags, family)).get();
-  // The table's name is attribute 1 of every command.
-  ::nla_put_string(message, NFTA_TABLE_NAME, table_name_.c_str());
-  return message;
-}
-
-void RuleBatch::add_table(uint8_t family, uint32_t flags) {
-  put_number(add_command(family, NFT_MSG_NEWTABLE, NLM_F_CREATE), NFTA_TABLE_FLAGS, flags);
-}
-
-void RuleBatch::add_chain(uint8_t family, const std::string& name, uint32_t hook,
-                          const std::string& device) {
-  nl_msg* message = add_command(family, NFT_MSG_NEWCHAIN, NLM_F_CREATE | NLM_F_EXCL);
-  ::nla_put_string(message, NFTA_CHAIN_NAME, name.c_str());
-  ::nla_put_string(message, NFTA_CHAIN_TYPE, "filter");
-  put_nested(message, NFTA_CHAIN_HOOK, [&] {
-    put_number(message, NFTA_HOOK_HOOKNUM, hook);
-    const int other_priority = family == NFPROTO_INET ? kInetPriority : 0;
-    put_number(message, NFTA_HOOK_PRIORITY,
-               family == NFPROTO_BRIDGE ? kBridgePriority : other_priority);
-    if (family == NFPROTO_NETDEV) {
-      ::nla_put_string(message, NFTA_HOOK_DEV, device.c_str());
-    }
-  });
-}
-
-void RuleBatch::add_rule(uint8_t family, const std::string& chain,
-                         const std::function<void(nl_msg*)>& put_expressions) {
-  nl_msg* message = add_command(family, NFT_MSG_NEWRULE, NLM_F_CREATE);
-  ::nla_put_string(message, NFTA_RULE_CHAIN, chain.c_str());
-  put_nested(message, NFTA_RULE_EXPRESSIONS, [&] { put_expressions(message); });
-}
-
 void RuleBatch::add_port_sets() {
   for (const PortSet set :
        {PortSet::kClosed, PortSet::kClosedForMac, PortSet::kUntracked, PortSet::kUnbridged}) {
@@ -243,12 +136,13 @@ void RuleBatch::add_port_sets() {
         message, NFTA_SET_KEY_TYPE,
         set == PortSet::kClosedForMac ? kIfindexType << kTypeBitCount | kMacType : kIfindexType);
     put_number(message, NFTA_SET_KEY_LEN, get_key_size(set));
-    put_number(message, NFTA_SET_ID, commands_.size());
-    put_host_byte_order(message);
+    put_number(message, NFTA_SET_ID, get_command_count());
+    put_byte_order(message, ByteOrder::kHost);
   }
   for (const bool is_input : {true, false}) {
     const std::string chain = is_input ? "input" : "output";
-    add_chain(NFPROTO_BRIDGE, chain, is_input ? NF_BR_LOCAL_IN : NF_BR_LOCAL_OUT);
+    add_chain(NFPROTO_BRIDGE, chain,
+              Hook{is_input ? uint32_t{NF_BR_LOCAL_IN} : NF_BR_LOCAL_OUT, kBridgePriority});
     for (const PortSet set : {PortSet::kClosed, PortSet::kClosedForMac, PortSet::kUnbridged}) {
       add_rule(NFPROTO_BRIDGE, chain,
                [&](nl_msg* message) { put_drop_rule(message, set, is_input); });
@@ -258,7 +152,7 @@ void RuleBatch::add_port_sets() {
 
 void RuleBatch::add_untracked_fragment_chain() {
   const std::string chain = "fragments";
-  add_chain(NFPROTO_BRIDGE, chain, NF_BR_PRE_ROUTING);
+  add_chain(NFPROTO_BRIDGE, chain, Hook{NF_BR_PRE_ROUTING, kBridgePriority});
   for (const uint16_t ether_type : {wire::kEtherTypeIpv4, wire::kEtherTypeIpv6}) {
     add_rule(NFPROTO_BRIDGE, chain,
              [&](nl_msg* message) { put_untracked_fragment_rule(message, ether_type); });
@@ -289,48 +183,29 @@ void RuleBatch::add_marking_chain(const MarkedInput& input) {
   const std::string name = get_chain_name(input);
   const uint8_t family = get_family(input);
   if (is_link_local(input)) {
-    add_chain(family, name, family == NFPROTO_ARP ? kArpInputHook : uint32_t{NF_INET_PRE_ROUTING});
+    add_chain(
+        family, name,
+        family == NFPROTO_ARP ? Hook{kArpInputHook, 0} : Hook{NF_INET_PRE_ROUTING, kInetPriority});
     return add_rule(family, name, put_link_local_rule);
   }
-  add_chain(family, name, family == NFPROTO_BRIDGE ? NF_BR_LOCAL_IN : NF_NETDEV_INGRESS,
-            input.name);
+  add_chain(family, name,
+            family == NFPROTO_BRIDGE ? Hook{NF_BR_LOCAL_IN, kBridgePriority}
+                                     : Hook{NF_NETDEV_INGRESS, 0, input.name});
   add_rule(family, name, [&](nl_msg* message) {
     // Since Linux 6.16 a netdev chain also attaches to a later device with the same name.
     put_meta_load(message, NFT_META_IIF);
-    put_comparison(message, NFT_CMP_EQ, input.ifindex);
+    put_comparison(message, NFT_CMP_EQ, view_bytes(input.ifindex));
     if (input.kind == MarkedInput::Kind::kLanPort) {
       return put_lan_priority_rule(message);
     }
     put_meta_load(message, NFT_META_PRIORITY);
-    put_comparison(message, NFT_CMP_NEQ, kLanPriority);
+    put_comparison(message, NFT_CMP_NEQ, view_bytes(kLanPriority));
     put_packet_type_rule(message);
   });
 }
 
 void RuleBatch::remove_chain(uint8_t family, const std::string& name) {
   ::nla_put_string(add_command(family, NFT_MSG_DELCHAIN, 0), NFTA_CHAIN_NAME, name.c_str());
-}
-
-int RuleBatch::run_commands(nl_sock* socket) const {
-  const int result = commands_.empty() ? 0 : run_transaction(socket, commands_);
-  // Each failed command has queued an error.
-  while (result < 0 &&
-         (::recv(::nl_socket_get_fd(socket), nullptr, 0, MSG_DONTWAIT) >= 0 || errno == ENOBUFS)) {
-  }
-  return result;
-}
-
-NetlinkSocket open_rule_socket() {
-  NetlinkSocket socket = open_netlink_socket(NETLINK_NETFILTER);
-  ::nl_socket_disable_seq_check(socket.get());
-  ::nl_socket_set_buffer_size(socket.get(), kSocketBufferSize, kSocketBufferSize);
-  return socket;
-}
-
-std::string make_owned_table_name(std::string_view prefix, nl_sock* socket) {
-  // Linux refuses a whole transaction that names another owner's table. The nft program drops the
-  // trailing space when it loads a saved ruleset, so it creates a copy that ends with its process.
-  return fmt::format("{}-{} ", prefix, ::nl_socket_get_local_port(socket));
 }
 
 }  // namespace overlay::io::tap

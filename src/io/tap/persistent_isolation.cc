@@ -37,7 +37,8 @@ int list_chains(nl_sock* socket, const std::string& table_name, uint8_t family,
 /// Returns true if the table may have had an obsolete chain.
 bool update_table(nl_sock* socket, bool is_owned, uint8_t family,
                   const std::set<MarkedInput>& inputs) {
-  const std::string table_name = is_owned ? make_owned_table_name(kTableName, socket) : kTableName;
+  const std::string table_name =
+      is_owned ? nftables::make_owned_table_name(kTableName, socket) : kTableName;
   std::set<std::string> obsolete_chains;
   // A host without such guests needs neither nftables nor CAP_NET_ADMIN. A concurrent transaction
   // can make the list incomplete, which the next update repairs.
@@ -68,7 +69,7 @@ bool update_table(nl_sock* socket, bool is_owned, uint8_t family,
 
 PersistentIsolation::PersistentIsolation(bool has_owned_copy) {
   if (has_owned_copy) {
-    owner_socket_ = open_rule_socket();
+    owner_socket_ = nftables::open_rule_socket();
   }
 }
 
@@ -94,7 +95,8 @@ bool PersistentIsolation::update_tables(const LinkTable& links) {
     if (owner_socket_) {
       may_have_rules_ |= update_table(owner_socket_->get(), true, family, inputs[family]);
     }
-    may_have_rules_ |= update_table(open_rule_socket().get(), false, family, inputs[family]);
+    may_have_rules_ |=
+        update_table(nftables::open_rule_socket().get(), false, family, inputs[family]);
   }
   return needs_rules;
 }

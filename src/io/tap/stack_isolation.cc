@@ -130,9 +130,9 @@ class StackIsolation::Table {
 
   std::mutex mutex_;
   LinkTable links_;
-  NetlinkSocket socket_ = open_rule_socket();
+  NetlinkSocket socket_ = nftables::open_rule_socket();
   /// Two processes have a table each during a handover.
-  std::string name_ = make_owned_table_name("overlayd", socket_.get());
+  std::string name_ = nftables::make_owned_table_name("overlayd", socket_.get());
   /// A libnl error code. Only a host with a bridged device needs that table.
   int bridge_table_result_ = 0;
   /// The ports of one bridge share rules.

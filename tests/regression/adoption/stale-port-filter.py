@@ -8,7 +8,7 @@ flushed. With --control, the ruleset does not change.
 from adoption_fleet import (TapGuest, count_delivered, poll_until, run_scenario, wait_for_delivery)
 
 REPAIR_TIMEOUT_S = 10
-DROP_RULE = "oif != @ports iif @ports drop"
+DROP_RULE = "oif ^ 1073741824 != @ports iif ^ 1073741824 == @ports drop"
 
 
 def check_repair(fleet, is_control):
@@ -27,7 +27,8 @@ def check_repair(fleet, is_control):
         return True, f"after the reload, the guest of {second.port} gets no frames"
     if not is_control:
         host.run_shell("nft flush table bridge overlayd")
-    if not poll_until(lambda: DROP_RULE in host.run_shell("nft list ruleset"), REPAIR_TIMEOUT_S):
+    if not poll_until(lambda: DROP_RULE in host.run_shell("nft list table bridge overlayd"),
+                      REPAIR_TIMEOUT_S):
         return True, "after the flush, the table has no rules"
     error = host.get_status()["error"]
     return error != "", f"the table was repaired twice; h1's error: {error!r}"

@@ -1,0 +1,17 @@
+#!/usr/bin/env python3
+"""Runs two-moved-ports-pass-flood.py on Debian's kernel, whose rules can match a port's bridge."""
+
+import importlib
+
+from adoption_fleet import Fleet
+from debian_kernel import run_on_debian_kernel
+
+
+def adopt_with_clsact(_, host):
+    host.start_daemon()
+    host.run_adopt("take-over", "--clsact")
+
+
+run_on_debian_kernel()
+Fleet.adopt_hosts = adopt_with_clsact
+importlib.import_module("two-moved-ports-pass-flood")
