@@ -1,5 +1,5 @@
 add_library(overlay_adopt STATIC
-  adoption.cc daemon_client.cc delivery_check.cc fdb_sync.cc
+  adoption.cc boot_gate.cc daemon_client.cc delivery_check.cc fdb_sync.cc
   host_view.cc import.cc libvirt_hook.cc owner_change.cc path_spread.cc preconditions.cc
   state_directory.cc uplink_check.cc vxlan_settings.cc)
 target_link_libraries(overlay_adopt PUBLIC overlay_admin overlay_bridge overlay_inventory pugixml)

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "adopt/boot_gate.h"
 #include "adopt/daemon_client.h"
 #include "adopt/fdb_sync.h"
 #include "adopt/preconditions.h"
@@ -113,6 +114,8 @@ class Adoption {
     for (const std::string& problem : daemon.bind_ports()) {
       spdlog::warn("{}", problem);
     }
+    // No peer can get a Geneve lease before the host is managed.
+    set_boot_gate_enabled(options_.paths.runtime_directory, true);
     options_.set_managed(true);
     return is_adopted ? std::nullopt : std::optional(wait_for_owner_change(make_change_options()));
   }
@@ -150,6 +153,7 @@ class Adoption {
     if (is_daemon_owner()) {
       throw std::runtime_error("overlayd has started meanwhile and has the traffic; retry");
     }
+    set_boot_gate_enabled(options_.paths.runtime_directory, false);
     return result;
   }
 
