@@ -7,8 +7,6 @@ Status: fixed. Severity 1. A regression of 821d275, never released. Found by an 
 **Cause:** the device keeper held the connection, answered nothing, and closed it at its timeout. In QEMU's hw/virtio/vhost.c, `vhost_log_global_start` and
 `vhost_log_global_stop` call `abort()` if a request fails while the device counts as started. It counts as started until QEMU's main loop has seen the hangup.
 
-**Fix:** the keeper holds no vhost-user connection. By QEMU's source, a crash in the instant of such a request still aborts it, as with any backend.
+**Fix:** in 0.4.0 the keeper held no vhost-user connection. It now [answers every request](../device-keeper.md). By QEMU's source, a crash in the instant of such a request still aborts it, as with any backend.
 
-**Cost:** [qemu-crash-loses-over-64](qemu-crash-loses-over-64.md) is open again.
-
-**Tests:** `tests/regression/devices/kept-connection-aborts-qemu.py`, `tests/regression/devices/crash-closes-connection.py`.
+**Tests:** `tests/regression/devices/kept-connection-aborts-qemu.py`, `tests/regression/devices/crash-leaves-request-unanswered.py`.

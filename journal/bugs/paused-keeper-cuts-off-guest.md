@@ -6,6 +6,6 @@ Status: fixed. Severity 3. A regression of 821d275, never released. Found by an 
 
 **Cause:** the keeper's duplicate kept the old connection open, so QEMU did not reconnect.
 
-**Fix:** that of [kept-connection-aborts-qemu](kept-connection-aborts-qemu.md).
+**Fix:** a starting `overlayd` [kills a keeper that does not answer](../device-keeper.md), which closes the connection.
 
 **Test:** `tests/regression/devices/paused-keeper-cuts-off-guest.py`.

@@ -1,6 +1,6 @@
 # A crash of overlayd loses a second of a QEMU guest's frames
 
-Status: open. Severity 2. Found by an independent model tester of ports and uplinks.
+Status: fixed. Severity 2. Found by an independent model tester of ports and uplinks.
 
 **Symptom:** after SIGKILL and an immediate start, 686 to 927 frames of a Linux guest in QEMU 7.2 are lost, where the manual promised at most 64.
 
@@ -13,4 +13,6 @@ The script then lost 0 of 4,500 frames. But a request in those seconds could [ab
 **What another attempt needs:** a holder that answers every request, so a second backend without queues. Closing the connection once a request has arrived is too late,
 and systemd's descriptor store would block QEMU's main loop for as long as `overlayd` cannot start.
 
-**Test:** `tests/regression/devices/qemu-crash-loses-over-64.py`, an expected failure.
+**Fix:** the keeper is that backend: see [device-keeper](../device-keeper.md). The script lost 0 of 5,020 frames.
+
+**Test:** `tests/regression/devices/qemu-crash-loses-over-64.py`.

@@ -14,6 +14,7 @@ add_library(overlay_daemon STATIC
   legacy_runtime_files.cc realtime_priority.cc record_file.cc
   metrics_server.cc owner_change_server.cc guest_processes.cc port_sockets.cc port_table.cc service_user.cc signals.cc start_gate.cc state_file.cc status_report.cc
   port_capture.cc provisional_tables.cc reachability_check.cc task_queue.cc start_check_runner.cc
+  keeper_client.cc keeper_protocol.cc kept_session.cc session_checkpoints.cc
   released_names.cc shared_address_monitor.cc socket_guest_files.cc
   tap_devices.cc unmanaged_host_gate.cc worker.cc)
 target_link_libraries(overlay_daemon PUBLIC

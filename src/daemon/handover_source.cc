@@ -2,12 +2,8 @@
 
 #include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/syscall.h>
 #include <systemd/sd-daemon.h>
 
-#include <csignal>
-#include <filesystem>
-#include <fstream>
 #include <numeric>
 
 #include "common/program.h"
@@ -15,6 +11,7 @@
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
 #include "daemon/memory_file.h"
+#include "daemon/process_state.h"
 #include "daemon/realtime_priority.h"
 #include "protocol/generation.h"
 
@@ -51,25 +48,6 @@ std::chrono::milliseconds get_prepare_timeout(const schema::TableUpdate& tables,
   }
   return kPrepareTimeout + std::chrono::floor<std::chrono::seconds>(kAddressLoadTimeout *
                                                                     address_count * worker_count);
-}
-
-/// True if a thread of `pid` runs or waits for a CPU.
-bool is_runnable(pid_t pid) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
-       thread != end; thread.increment(error)) {
-    std::ifstream status(thread->path() / "status");
-    for (std::string line; std::getline(status, line);) {
-      if (line.starts_with("State:\tR")) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
-void kill_process(const common::FileDescriptor& pidfd) {
-  ::syscall(SYS_pidfd_send_signal, pidfd.get(), SIGKILL, nullptr, 0);
 }
 
 template <typename Message>
@@ -112,7 +90,7 @@ HandoverSource::HandoverSource(const Config& config, EventLoop& loop, HostResour
 void HandoverSource::on_prepare_timeout() {
   const protocol::Time now = get_monotonic_time();
   if (!attempt_->freeze_timeout && now < attempt_->extension_deadline &&
-      is_runnable(attempt_->process.pid)) {
+      has_thread_in_state(attempt_->process.pid, "R")) {
     prepare_timer_.start(attempt_->prepare_timeout);
     return;
   }
@@ -210,7 +188,7 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   auto attempt = std::make_unique<Attempt>(memory_file.get(), state_size,
                                            host_.data_plane->get_receive_queues());
   const pid_t pid = common::get_peer_credentials(connection.lock()->get_descriptor()).pid;
-  attempt->process = {connection, pid, common::FileDescriptor(::syscall(SYS_pidfd_open, pid, 0))};
+  attempt->process = {connection, pid, open_process(pid)};
 
   attempt->worker_threads = get_worker_threads(*host_.data_plane);
 

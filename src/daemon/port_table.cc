@@ -7,6 +7,7 @@
 #include "bridge/device_identity.h"
 #include "daemon/local_vms.h"
 #include "daemon/record_entries.h"
+#include "io/vhost/port.h"
 
 namespace overlay::daemon {
 namespace {
@@ -49,7 +50,15 @@ bool PortTable::is_local(const schema::Vm& vm) const {
   return has_port_on_host(vm, config_.uplink.address);
 }
 
+void PortTable::fetch_kept_devices() {
+  checkpoints_.fetch_sessions();
+  tap_devices_.fetch_descriptors();
+}
+
 std::string PortTable::check_ports() {
+  fetch_kept_devices();
+  keeper_.supervise_keeper();
+  tap_devices_.store_inherited_descriptors();
   std::string error = sockets_.check_processes();
   sockets_.update_directory();
   for (auto& [key, entry] : entries_) {
@@ -62,6 +71,8 @@ std::string PortTable::check_ports() {
       error = fmt::format("the port of VM '{}' is down: {}", entry.vm.name(), health.error);
     } else if (entry.vm.port_type() == schema::PORT_TYPE_TAP) {
       tap_devices_.follow_device(get_tap_owner(entry.vm, entry.network_name), *entry.port);
+    } else if (entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
+      checkpoints_.update_checkpoint(entry.vm, entry.network_name, *entry.port);
     }
   }
   return error;
@@ -95,6 +106,7 @@ void PortTable::remove_port(datapath::VmKey vm) {
   }
   if (entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
     sockets_.remove_socket(vm);
+    static_cast<io::vhost::VhostUserPort&>(*entry.port).close_session();
   } else {
     if (entry.vm.port_type() == schema::PORT_TYPE_TAP) {
       tap_devices_.forget_device(get_tap_owner(entry.vm, entry.network_name));
@@ -124,6 +136,7 @@ void PortTable::update_entries(const TableSet& tables) {
 }
 
 std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tables) {
+  fetch_kept_devices();
   update_entries(tables);
   std::vector<datapath::VmKey> created_ports;
   std::string error;
@@ -153,6 +166,7 @@ std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tab
   });
   sockets_.mark_released_names();
   sockets_.update_directory();
+  checkpoints_.close_fetched_sessions();
   tap_devices_.finish_round(!error.empty());
   may_lack_ports_ = !error.empty();
   return created_ports;
@@ -194,6 +208,7 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm,
       std::unique_ptr<io::Port> port =
           io::create_vhost_user_port(sockets_.get_path(vm.name()), vm.mac(), make_peer_filter(key));
       sockets_.add_socket(key, {vm.name(), network_name});
+      checkpoints_.resume_session(vm, network_name, *port);
       return port;
     }
     case schema::PORT_TYPE_TAP:
@@ -246,6 +261,7 @@ void PortTable::remove_abandoned_devices(const TableSet& tables) {
       owners.push_back(get_tap_owner(vm, get_network_name(tables, vm)));
     }
   }
+  fetch_kept_devices();
   tap_devices_.forget_other_devices(owners);
   try {
     bridge::remove_abandoned_devices(config_.uplink.address, owners);

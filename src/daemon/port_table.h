@@ -7,6 +7,7 @@
 #include "bridge/guest_directory.h"
 #include "daemon/config.h"
 #include "daemon/port_sockets.h"
+#include "daemon/session_checkpoints.h"
 #include "daemon/table_set.h"
 #include "daemon/tap_devices.h"
 #include "datapath/engine.h"
@@ -28,7 +29,8 @@ class PortTable {
       : config_(config),
         record_(record),
         sockets_(config.runtime_directory / "ports", record),
-        tap_devices_(record, config.runtime_directory) {}
+        keeper_(config.runtime_directory),
+        tap_devices_(record, keeper_) {}
 
   const std::map<datapath::VmKey, Entry>& get_entries() const { return entries_; }
   bridge::GuestDirectory& get_guests() const { return *guests_; }
@@ -61,6 +63,8 @@ class PortTable {
   bool is_local(const schema::Vm& vm) const;
   bridge::TapOwner get_tap_owner(const schema::Vm& vm, const std::string& network_name) const;
   io::PeerFilter make_peer_filter(datapath::VmKey vm);
+  /// Takes over what the device keeper has from the previous process.
+  void fetch_kept_devices();
   void update_entries(const TableSet& tables);
   void record_worker(const Entry& entry);
   std::unique_ptr<io::Port> create_port(const schema::Vm& vm, const std::string& network_name);
@@ -73,6 +77,8 @@ class PortTable {
   protocol::RuntimeRecord& record_;
   std::unique_ptr<bridge::GuestDirectory> guests_ = std::make_unique<bridge::GuestDirectory>();
   PortSockets sockets_;
+  DeviceKeeperClient keeper_;
+  SessionCheckpoints checkpoints_{keeper_};
   TapDevices tap_devices_;
   std::map<datapath::VmKey, Entry> entries_;
   std::string error_;

@@ -77,10 +77,9 @@ io::tap::OpenDevice open_in_namespace(int namespace_id, const std::string& inter
 
 }  // namespace
 
-TapDevices::TapDevices(protocol::RuntimeRecord& record,
-                       const std::filesystem::path& runtime_directory)
+TapDevices::TapDevices(protocol::RuntimeRecord& record, DeviceKeeperClient& keeper)
     : record_(record),
-      keeper_(runtime_directory),
+      keeper_(keeper),
       has_recorded_ports_(!record.list_entries(protocol::RecordKind::kPortWorker).empty()) {
   char** names = nullptr;
   const int count = ::sd_listen_fds_with_names(1, &names);
@@ -102,7 +101,8 @@ void TapDevices::fetch_descriptors() {
   if (std::exchange(has_fetched_descriptors_, true)) {
     return;
   }
-  for (auto& [name, descriptor] : keeper_.fetch_descriptors()) {
+  for (auto& [name, device] : keeper_.fetch_devices(kFetchDevicesRequest)) {
+    common::FileDescriptor& descriptor = device.descriptors.at(0);
     if (!name.starts_with(kLocalDevicePrefix)) {
       inherited_descriptors_.try_emplace(name, std::move(descriptor));
     } else if (ifreq request = {}; ::ioctl(descriptor.get(), TUNGETIFF, &request) == 0 &&
@@ -121,9 +121,22 @@ std::unique_ptr<io::Port> TapDevices::open_local_port(const bridge::TapOwner& ow
            : io::tap::open_device(name));
 }
 
+void TapDevices::store_descriptor(const std::string& name, int descriptor) {
+  if (!keeper_.has_device(name)) {
+    io::ExportedDevice device;
+    device.descriptors.push_back(common::duplicate_descriptor(descriptor));
+    keeper_.store_device(name, std::move(device));
+  }
+}
+
+void TapDevices::store_inherited_descriptors() {
+  for (const auto& [name, descriptor] : inherited_descriptors_) {
+    store_descriptor(name, descriptor.get());
+  }
+}
+
 void TapDevices::store_local_descriptor(const bridge::TapOwner& owner, const io::Port& port) {
-  keeper_.store_descriptor(get_local_descriptor_name(owner),
-                           port.export_device().descriptors.at(0).get());
+  store_descriptor(get_local_descriptor_name(owner), port.export_device().descriptors.at(0).get());
 }
 
 const bridge::MarkedDevice* TapDevices::find_device(const bridge::TapOwner& owner, bool had_port) {
@@ -155,7 +168,6 @@ const bridge::MarkedDevice* TapDevices::find_device(const bridge::TapOwner& owne
 }
 
 std::unique_ptr<io::Port> TapDevices::open_port(const bridge::TapOwner& owner, bool had_port) {
-  fetch_descriptors();
   const bridge::MarkedDevice* device = find_device(owner, had_port);
   if (device == nullptr) {
     forget_moved_device(owner);
@@ -198,11 +210,10 @@ void TapDevices::finish_round(bool has_failed) {
 
 void TapDevices::release_descriptor(const std::string& name) {
   ::sd_notifyf(0, "FDSTOREREMOVE=1\nFDNAME=%s", name.c_str());
-  keeper_.remove_descriptor(name);
+  keeper_.remove_device(name);
 }
 
 void TapDevices::follow_device(const bridge::TapOwner& owner, const io::Port& port) {
-  // An earlier release could not attach to a local device while systemd holds it.
   if (::if_nametoindex(owner.interface.c_str()) != 0) {
     forget_moved_device(owner);
     return store_local_descriptor(owner, port);
@@ -217,18 +228,18 @@ void TapDevices::follow_device(const bridge::TapOwner& owner, const io::Port& po
   }
   const std::string name = get_descriptor_name(owner);
   if (stored_names_.insert(name).second) {
-    keeper_.remove_descriptor(get_local_descriptor_name(owner));
+    keeper_.remove_device(get_local_descriptor_name(owner));
     // After a handover systemd has it already, and ignores the duplicate.
     const std::string message = "FDSTORE=1\nFDPOLL=0\nFDNAME=" + name;
     ::sd_pid_notify_with_fds(0, 0, message.c_str(), &descriptor, 1);
   }
-  keeper_.store_descriptor(name, descriptor);
+  store_descriptor(name, descriptor);
 }
 
 void TapDevices::forget_device(const bridge::TapOwner& owner) {
   forget_moved_device(owner);
   // Another VM may get the interface name at once.
-  keeper_.close_descriptor(get_local_descriptor_name(owner));
+  keeper_.close_device(get_local_descriptor_name(owner));
 }
 
 void TapDevices::forget_moved_device(const bridge::TapOwner& owner) {
@@ -248,7 +259,6 @@ void TapDevices::forget_other_devices(const std::vector<bridge::TapOwner>& owner
       record_.erase_entry(key);
     }
   }
-  fetch_descriptors();
   // An open device has a carrier, and would not be deleted as abandoned.
   std::erase_if(local_descriptors_, [&](const auto& entry) {
     try {

@@ -3,8 +3,8 @@
 // An operator may rename a device or move it into its guest's network namespace. After a restart it
 // is found by its marks, but only in the namespace that the runtime record names: a guest can put
 // any mark on a device of its own. Entering that namespace needs CAP_SYS_ADMIN, which the service
-// lacks, so systemd and the device keeper hold a descriptor of each such device. The keeper also
-// holds those of local devices across a restart, so that their frames stay queued.
+// lacks. The device keeper holds every device across a restart, so that it needs no such privilege
+// and its frames stay queued. systemd has a copy of a moved one, in case both processes end.
 #pragma once
 
 #include <map>
@@ -12,7 +12,7 @@
 #include <set>
 
 #include "bridge/tap_marks.h"
-#include "daemon/device_keeper.h"
+#include "daemon/keeper_client.h"
 #include "io/device.h"
 #include "io/tap/interface.h"
 #include "protocol/runtime_record.h"
@@ -21,7 +21,7 @@ namespace overlay::daemon {
 
 class TapDevices {
  public:
-  TapDevices(protocol::RuntimeRecord& record, const std::filesystem::path& runtime_directory);
+  TapDevices(protocol::RuntimeRecord& record, DeviceKeeperClient& keeper);
 
   /// `had_port` is true if an earlier process of this boot served the VM. Throws
   /// std::runtime_error.
@@ -36,10 +36,18 @@ class TapDevices {
   /// before the first open_port(), and only with a controller's tables.
   void forget_other_devices(const std::vector<bridge::TapOwner>& owners);
 
+  /// Gets the previous process's devices from the keeper, unless it has done so. Call it
+  /// before each round of open_port(), and before forget_other_devices().
+  void fetch_descriptors();
+  /// Gives a new keeper the moved devices that have no port.
+  void store_inherited_descriptors();
+
  private:
+  using NamedDescriptors = std::map<std::string, common::FileDescriptor>;
+
   const bridge::MarkedDevice* find_device(const bridge::TapOwner& owner, bool had_port);
   std::optional<int64_t> find_trusted_namespace(const bridge::TapOwner& owner);
-  void fetch_descriptors();
+  void store_descriptor(const std::string& name, int descriptor);
   std::unique_ptr<io::Port> open_local_port(const bridge::TapOwner& owner, const std::string& name);
   void store_local_descriptor(const bridge::TapOwner& owner, const io::Port& port);
   void forget_moved_device(const bridge::TapOwner& owner);
@@ -48,7 +56,7 @@ class TapDevices {
   void release_descriptor(const std::string& name);
 
   protocol::RuntimeRecord& record_;
-  DeviceKeeperClient keeper_;
+  DeviceKeeperClient& keeper_;
   /// False if the record may have been lost.
   bool has_recorded_ports_;
   bool has_fetched_descriptors_ = false;

@@ -212,9 +212,11 @@ def test_keeper_holds_a_moved_device_across_unprivileged_restarts(fleet, is_reco
 def test_moved_device_is_reported_after_the_record_is_lost(fleet):
     host = fleet.add_host()
     host.start_daemon()
-    with move_device_away(host):
+    with move_device_away(host) as is_open:
         wait_for_stored_descriptor(host)
         host.process.kill()
+        (host.runtime_directory / "devices.sock").unlink()
+        wait_until(lambda: not is_open())
         (host.runtime_directory / "record").write_bytes(b"")
         host.start_daemon()
         assert "did not record" in host.get_status()["error"]

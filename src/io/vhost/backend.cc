@@ -1,6 +1,7 @@
 #include "io/vhost/backend.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
 #include "common/cpu_hints.h"
@@ -43,8 +44,12 @@ Backend::Backend(const std::filesystem::path& socket_path, size_t max_frame_size
 Backend::Backend(const state::VhostBackend& state, ExportReader& reader, size_t max_frame_size)
     : socket_path_(state.socket_path()),
       max_frame_size_(max_frame_size),
-      listener_(reader.take_descriptor(state.listener())) {
+      listener_(reader.take_optional_descriptor(state.listener())) {
   prepare_interrupts();
+  import_session(state, reader);
+}
+
+void Backend::import_session(const state::VhostBackend& state, ExportReader& reader) {
   if (!state.has_session()) {
     return;
   }
@@ -81,14 +86,68 @@ void Backend::export_state(state::VhostBackend& state, ExportWriter& writer) con
   }
 }
 
+common::FileDescriptor Backend::export_checkpoint(state::VhostBackend& state,
+                                                  ExportWriter& writer) {
+  const std::lock_guard lock(mutex_);
+  signal_obsolescence();
+  if (!are_queues_running() || is_resuming_ ||
+      (session_->get_protocol_features() & kProtocolFeatureRarp) == 0) {
+    return {};
+  }
+  state.set_socket_path(socket_path_);
+  session_->export_state(*state.mutable_session(), writer);
+  obsolescence_event_ = common::check_descriptor(::eventfd(0, EFD_CLOEXEC), "create eventfd");
+  return common::duplicate_descriptor(obsolescence_event_.get());
+}
+
+bool Backend::has_current_checkpoint() const {
+  const std::lock_guard lock(mutex_);
+  return obsolescence_event_.is_valid();
+}
+
+void Backend::invalidate_checkpoint() const {
+  const std::lock_guard lock(mutex_);
+  signal_obsolescence();
+}
+
+void Backend::signal_obsolescence() const {
+  if (obsolescence_event_) {
+    ::eventfd_write(obsolescence_event_.get(), 1);
+    obsolescence_event_.reset();
+  }
+}
+
+void Backend::resume_session(const state::VhostBackend& state, ExportReader& reader) {
+  import_session(state, reader);
+  is_resuming_ = session_.has_value();
+  is_attached_ = false;
+}
+
+void Backend::close_session() {
+  const std::lock_guard lock(mutex_);
+  signal_obsolescence();
+  if (session_) {
+    ::shutdown(session_->get_connection(), SHUT_RDWR);
+  }
+}
+
 void Backend::start(Poller& poller, DeviceCallbacks callbacks) {
   poller_ = &poller;
   callbacks_ = std::move(callbacks);
-  if (session_) {
-    admit_connection(session_->get_connection());
-  }
+  const bool is_admitted = session_ && admit_connection(session_->get_connection());
   watch_socket();
-  reconfigure_queues([] {});
+  bool has_resumed = false;
+  reconfigure_queues([&] {
+    has_resumed = std::exchange(is_resuming_, false);
+    if (has_resumed &&
+        !(is_admitted &&
+          admit_connection(session_->get_connection(), session_->get_memory().get_first_file()))) {
+      end_session();
+    }
+  });
+  if (has_resumed) {
+    announce_queues();
+  }
 }
 
 void Backend::stop() {
@@ -99,6 +158,9 @@ void Backend::stop() {
 }
 
 void Backend::watch_socket() {
+  if (!session_ && !listener_) {
+    return;
+  }
   socket_watch_ = poller_->watch_descriptor(
       session_ ? session_->get_connection() : listener_.get(), Poller::Trigger::kLevel,
       [this] { session_ ? serve_message() : accept_connection(); });
@@ -123,6 +185,7 @@ void Backend::accept_connection() {
 void Backend::serve_message() {
   reconfigure_queues([this] {
     ++generation_;
+    signal_obsolescence();
     const Session::ReadResult result = session_->read_message();
     if (result == Session::ReadResult::kClosed) {
       end_session();
@@ -135,6 +198,10 @@ void Backend::serve_message() {
       }
     }
   });
+  announce_queues();
+}
+
+void Backend::announce_queues() {
   if (transmit_queue_) {
     // An earlier process may have died between publishing buffers and announcing them.
     transmit_queue_->send_interrupt();
@@ -252,6 +319,7 @@ void Backend::destroy_queues() {
 
 void Backend::end_session() {
   socket_watch_ = {};
+  signal_obsolescence();
   session_->acknowledge_request(/*is_success=*/false);
   // Another process may hold a duplicate of the connection, from a handover that is under way.
   ::shutdown(session_->get_connection(), SHUT_RDWR);

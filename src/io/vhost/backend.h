@@ -27,6 +27,14 @@ class Backend final : public Link {
   void set_oversize_handler(ReceiveQueue::OversizeHandler handler);
   void export_state(state::VhostBackend& state, ExportWriter& writer) const;
 
+  // See io/vhost/port.h.
+  /// Returns the obsolescence event, or an invalid descriptor instead of a checkpoint.
+  common::FileDescriptor export_checkpoint(state::VhostBackend& state, ExportWriter& writer);
+  bool has_current_checkpoint() const;
+  void invalidate_checkpoint() const;
+  void resume_session(const state::VhostBackend& state, ExportReader& reader);
+  void close_session();
+
   void start(Poller& poller, DeviceCallbacks callbacks) override;
   void stop() override;
   bool enable_notifications() override;
@@ -62,14 +70,26 @@ class Backend final : public Link {
 
   /// True while both queues run. Any thread may call it.
   bool is_attached() const { return is_attached_; }
-  bool take_announcement_request() { return session_ && session_->take_announcement_request(); }
+  bool take_announcement_request() {
+    if (!session_ || !session_->take_announcement_request()) [[likely]] {
+      return false;
+    }
+    // No successor may repeat the announcement, which could follow the guest's next migration.
+    ++generation_;
+    invalidate_checkpoint();
+    return true;
+  }
   const std::filesystem::path& get_socket_path() const { return socket_path_; }
 
  private:
+  void import_session(const state::VhostBackend& state, ExportReader& reader);
+  /// Needs `mutex_`.
+  void signal_obsolescence() const;
   void watch_socket();
   bool admit_connection(int connection, int memory_file = -1) const;
   void accept_connection();
   void serve_message();
+  void announce_queues();
   /// Runs `change` without the queues and rebuilds them. If either throws, the session ends.
   void reconfigure_queues(const std::function<void()>& change);
   void create_queues();
@@ -84,10 +104,15 @@ class Backend final : public Link {
 
   std::filesystem::path socket_path_;
   size_t max_frame_size_;
+  /// Invalid in a backend that is imported from a checkpoint.
   common::FileDescriptor listener_;
   PeerFilter admit_peer_;
   ReceiveQueue::OversizeHandler on_oversize_;
   std::optional<Session> session_;
+  /// The session comes from resume_session(), and has not been admitted.
+  bool is_resuming_ = false;
+  /// Valid while a checkpoint is current.
+  mutable common::FileDescriptor obsolescence_event_;
   std::atomic<uint64_t> generation_ = 0;
   std::atomic<bool> is_attached_ = false;
   std::atomic<uint64_t> full_ring_count_ = 0;

@@ -1,3 +1,5 @@
+#include "io/vhost/port.h"
+
 #include "io/arp.h"
 #include "io/factory.h"
 #include "io/vhost/backend.h"
@@ -20,15 +22,14 @@ Announcement make_announcement(wire::MacAddress mac) {
   return frame;
 }
 
-class VhostUserPort final : public Port {
+class BackendPort final : public vhost::VhostUserPort {
  public:
-  VhostUserPort(const std::filesystem::path& socket_path, wire::MacAddress mac,
-                PeerFilter admit_peer)
+  BackendPort(const std::filesystem::path& socket_path, wire::MacAddress mac, PeerFilter admit_peer)
       : backend_(socket_path, datapath::kMaxGuestFrameSize), mac_(mac) {
     set_callbacks(std::move(admit_peer));
   }
 
-  VhostUserPort(const state::VhostUserPort& state, ExportReader& reader, PeerFilter admit_peer)
+  BackendPort(const state::VhostUserPort& state, ExportReader& reader, PeerFilter admit_peer)
       : backend_(state.backend(), reader, datapath::kMaxGuestFrameSize), mac_(state.mac()) {
     set_callbacks(std::move(admit_peer));
   }
@@ -51,6 +52,30 @@ class VhostUserPort final : public Port {
     backend_.export_state(*state.mutable_backend(), writer);
     return writer.finish_export();
   }
+
+  /// A handover calls it between stop() and the successor's start(). Otherwise the checkpoint's
+  /// holder would serve the session beside the successor, once this process has ended.
+  std::string export_position() const override {
+    backend_.invalidate_checkpoint();
+    return {};
+  }
+
+  std::optional<vhost::Checkpoint> take_checkpoint() override {
+    ExportWriter writer;
+    state::VhostUserPort& state = *writer.get_state().mutable_vhost_user_port();
+    state.set_mac(mac_);
+    common::FileDescriptor event = backend_.export_checkpoint(*state.mutable_backend(), writer);
+    if (!event) {
+      return std::nullopt;
+    }
+    return vhost::Checkpoint{writer.finish_export(), std::move(event)};
+  }
+  bool has_current_checkpoint() const override { return backend_.has_current_checkpoint(); }
+  void resume_session(ExportedDevice exported) override {
+    ExportReader reader(std::move(exported), state::Device::kVhostUserPort);
+    backend_.resume_session(reader.get_state().vhost_user_port().backend(), reader);
+  }
+  void close_session() override { backend_.close_session(); }
 
   std::vector<DeviceCounter> get_counters() const override {
     std::vector<DeviceCounter> counters;
@@ -119,13 +144,13 @@ class VhostUserPort final : public Port {
 
 std::unique_ptr<Port> create_vhost_user_port(const std::filesystem::path& socket_path,
                                              wire::MacAddress mac, PeerFilter admit_peer) {
-  return std::make_unique<VhostUserPort>(socket_path, mac, std::move(admit_peer));
+  return std::make_unique<BackendPort>(socket_path, mac, std::move(admit_peer));
 }
 
 std::unique_ptr<Port> import_vhost_user_port(ExportedDevice exported, PeerFilter admit_peer) {
   ExportReader reader(std::move(exported), state::Device::kVhostUserPort);
-  return std::make_unique<VhostUserPort>(reader.get_state().vhost_user_port(), reader,
-                                         std::move(admit_peer));
+  return std::make_unique<BackendPort>(reader.get_state().vhost_user_port(), reader,
+                                       std::move(admit_peer));
 }
 
 }  // namespace overlay::io

@@ -50,7 +50,8 @@ Session::Session(const state::VhostSession& state, ExportReader& reader)
     : connection_(reader.take_descriptor(state.connection())),
       message_(state.partial_message().begin(), state.partial_message().end()),
       features_(check_features(state.features(), kOfferedFeatures)),
-      protocol_features_(check_features(state.protocol_features(), kOfferedProtocolFeatures)) {
+      protocol_features_(check_features(state.protocol_features(), kOfferedProtocolFeatures)),
+      is_announcement_requested_(state.is_announcement_requested()) {
   for (const uint32_t reference : state.partial_message_descriptors()) {
     message_descriptors_.push_back(reader.take_descriptor(reference));
   }
@@ -78,6 +79,7 @@ void Session::export_state(state::VhostSession& state, ExportWriter& writer) con
   state.set_connection(writer.add_descriptor(connection_));
   state.set_features(features_);
   state.set_protocol_features(protocol_features_);
+  state.set_is_announcement_requested(is_announcement_requested_);
   state.mutable_partial_message()->assign(message_.begin(), message_.end());
   for (const common::FileDescriptor& descriptor : message_descriptors_) {
     state.add_partial_message_descriptors(writer.add_descriptor(descriptor));

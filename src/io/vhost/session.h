@@ -32,13 +32,16 @@ class Session {
 
   int get_connection() const { return connection_.get(); }
   uint64_t get_features() const { return features_; }
+  uint64_t get_protocol_features() const { return protocol_features_; }
   const GuestMemory& get_memory() const { return memory_; }
   QueueConfig& get_queue(uint64_t queue_index);
   bool is_queue_started(uint32_t queue_index) const { return queues_[queue_index].kick.is_valid(); }
   /// True if the queue is started and enabled.
   bool is_queue_running(uint32_t queue_index) const;
   /// True once after each VHOST_USER_SEND_RARP.
-  bool take_announcement_request() { return std::exchange(is_announcement_requested_, false); }
+  bool take_announcement_request() {
+    return is_announcement_requested_ && is_announcement_requested_.exchange(false);
+  }
 
  private:
   MessageHeader get_header() const;
@@ -61,7 +64,7 @@ class Session {
   uint64_t protocol_features_ = 0;
   GuestMemory memory_;
   std::array<QueueConfig, kQueueCount> queues_;
-  bool is_announcement_requested_ = false;
+  std::atomic<bool> is_announcement_requested_ = false;
 };
 
 }  // namespace overlay::io::vhost
