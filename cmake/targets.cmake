@@ -48,6 +48,26 @@ function(overlay_add_test name)
   endforeach()
 endfunction()
 
+# overlay_embed_bpf(NAME ...): compiles each NAME.bpf.cc, and gives NAME.cc its BPF_OBJECT_PATH.
+# The BPF target has no headers of its own. A program takes only inline code from the host's.
+function(overlay_embed_bpf)
+  find_program(BPF_COMPILER clang REQUIRED)
+  set(host_includes ${CMAKE_CXX_IMPLICIT_INCLUDE_DIRECTORIES})
+  list(FILTER host_includes EXCLUDE REGEX "/lib/(gcc|llvm[^/]*|clang)/")
+  list(TRANSFORM host_includes PREPEND -idirafter)
+  foreach(name IN LISTS ARGN)
+    cmake_path(GET name FILENAME file_name)
+    set(object ${CMAKE_CURRENT_BINARY_DIR}/${file_name}.bpf.o)
+    add_custom_command(OUTPUT ${object} DEPENDS ${name}.bpf.cc DEPFILE ${object}.d
+      VERBATIM COMMAND ${BPF_COMPILER} -std=c++20 -target bpf -mcpu=v3 -O2 -g -Wall -Werror
+        -fno-exceptions -D_GNU_SOURCE -D__${CMAKE_SYSTEM_PROCESSOR}__ -I${PROJECT_SOURCE_DIR}/src
+        -nostdlibinc ${host_includes} -MD -MF ${object}.d
+        -c ${CMAKE_CURRENT_SOURCE_DIR}/${name}.bpf.cc -o ${object})
+    set_source_files_properties(${name}.cc PROPERTIES OBJECT_DEPENDS ${object}
+      COMPILE_DEFINITIONS BPF_OBJECT_PATH="${object}")
+  endforeach()
+endfunction()
+
 # The names in wire::kFormatHistory, and the two that this build speaks.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS src/wire/format.h)
 file(STRINGS src/wire/format.h OVERLAY_FORMATS REGEX "^    {\"[a-z0-9]+\", [0-9]+,")

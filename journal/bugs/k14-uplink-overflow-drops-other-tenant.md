@@ -1,6 +1,6 @@
 # K14: a flood that overflows a worker's uplink costs another tenant frames
 
-Status: partly fixed; the rest is [k14-unmanaged-sender-loses-frames](k14-unmanaged-sender-loses-frames.md). Severity 2. Found by an independent model tester of resource exhaustion.
+Status: fixed, together with [k14-unmanaged-sender-loses-frames](k14-unmanaged-sender-loses-frames.md). Severity 2. Found by an independent model tester of resource exhaustion.
 
 **Trigger:** Guests on four hosts flood a VM on h2 (one worker) with 1,400-byte frames for 5 s. Another tenant sends 500 frames/s from h1 to h2.
 

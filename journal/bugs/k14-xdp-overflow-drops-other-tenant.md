@@ -1,6 +1,6 @@
 # K14: a flood that overflows an AF_XDP uplink costs another tenant frames
 
-Status: open. Severity 2. Found by a developer who read the code. The rest of [K14](k14-uplink-overflow-drops-other-tenant.md).
+Status: fixed. Severity 2. Found by a developer who read the code. The rest of [K14](k14-uplink-overflow-drops-other-tenant.md).
 
 **How it shows:** Guests on 16 hosts flood a host with one worker for 5 s, up to eight times. Another tenant, which sends up to 5,000 frames/s, lost 445 to 2,238 frames in one flood,
 in 3 of 3 runs at a load average of about 70 on 32 cores. A single flood caused loss in 2 of 3 runs. With 4 or 8 flooding hosts and 500 frames/s, the uplink overflowed
@@ -15,5 +15,7 @@ current refusal ends a gap. The first one examined was for an unconfirmed gap of
 still lost frames: 463 and 1,154 against 1,660 and 6,156 with this script, and more than without limits in 3 of 5 pairs of runs with the earlier one, at a load average of 65 to 90.
 It was not kept. A ring holds about 9 ms, so ordinary jitter would renew the limits, and drop the frames of a sender that is within the worker's capacity.
 
-**Test:** `tests/regression/core/k14-xdp-overflow-drops-other-tenant.py`, an expected failure. It used to pass on an idle machine. The receiver now shares a CPU with six of the
+**Test:** `tests/regression/core/k14-xdp-overflow-drops-other-tenant.py`. It used to pass on an idle machine. The receiver now shares a CPU with six of the
 flooding guests.
+
+**Fix:** a BPF program [divides the queue among networks](../receive-queue-shares.md) before packets enter it. The other tenant lost nothing in eight floods, in the last of which it sent 8,865 frames.

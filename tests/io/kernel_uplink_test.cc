@@ -499,6 +499,127 @@ TEST_P(KernelUplinkTest, RestartsOnTheSameAddressButNotTwice) {
   expect_delivery(peer_, host_, kPeer, kHost);
 }
 
+class QueueShareTest : public KernelUplinkTest {
+ protected:
+  static constexpr uint32_t kFloodVni = 7;
+  static constexpr uint32_t kQuietVni = 8;
+  static constexpr uint32_t kRunLength = 40;
+
+  /// Sends one batch on one path. Each packet starts with its number.
+  void send_numbered_packets(const std::vector<uint32_t>& vnis) {
+    std::vector<Buffer> payloads(vnis.size(), Buffer(1400));
+    std::vector<datapath::OutboundPacket> packets;
+    for (size_t index = 0; index < vnis.size(); ++index) {
+      wire::store_big_endian(payloads[index].data(), sent_count_++);
+      wire::store_big_endian(&payloads[index][4], vnis[index] << 8);
+      packets.push_back(make_outbound(payloads[index], kHost));
+    }
+    ASSERT_EQ(peer_[0]->send(packets), 0);
+  }
+
+  /// Exceeds a network's share.
+  void send_flood() {
+    for (int run = 0; run < (GetParam() == UplinkType::kXdp ? 200 : 1500); ++run) {
+      send_numbered_packets(std::vector(kRunLength, kFloodVni));
+    }
+  }
+
+  /// Empties the queue, checks the order, and returns the number of packets of each VNI.
+  std::map<uint32_t, uint32_t> count_queued_packets() {
+    std::map<uint32_t, uint32_t> counts;
+    int64_t last_number = -1;
+    const uint64_t token = host_[0]->mark_backlog();
+    for (bool is_empty = false; !is_empty || !host_[0]->is_backlog_read(token);) {
+      std::vector<ReceivedPacket> received;
+      receive_batch(*host_[0], received);
+      is_empty = received.empty();
+      for (const ReceivedPacket& packet : received) {
+        const int64_t number = wire::load_big_endian<uint32_t>(packet.payload.data());
+        EXPECT_LT(std::exchange(last_number, number), number);
+        ++counts[wire::load_big_endian<uint32_t>(&packet.payload[4]) >> 8];
+      }
+    }
+    return counts;
+  }
+
+  uint32_t sent_count_ = 0;
+};
+
+TEST_P(QueueShareTest, FloodOfAnUnreadQueueCostsOnlyItsOwnNetwork) {
+  start_hosts();
+  std::optional<uint32_t> first_flood_count;
+  for (int round = 0; round < 2; ++round) {
+    sent_count_ = 0;
+    const uint64_t earlier_drop_count = get_counter(*host_[0], "frames_over_share");
+    send_flood();
+    for (int index = 0; index < 100; ++index) {
+      for (const uint32_t vni : {kQuietVni, kFloodVni, wire::kManagementVni}) {
+        send_numbered_packets({vni});
+      }
+    }
+    std::map<uint32_t, uint32_t> counts = count_queued_packets();
+    EXPECT_EQ(counts[kQuietVni], 100);
+    EXPECT_EQ(counts[wire::kManagementVni], 100);
+    const uint64_t drop_count = get_counter(*host_[0], "frames_over_share") - earlier_drop_count;
+    EXPECT_GT(drop_count, 0);
+    EXPECT_EQ(counts[kFloodVni] + drop_count + 200, sent_count_);
+    // Reading has returned the whole share.
+    first_flood_count = first_flood_count.value_or(counts[kFloodVni]);
+    EXPECT_EQ(counts[kFloodVni], first_flood_count);
+  }
+}
+
+TEST_P(QueueShareTest, PacketThatIsCoalescedWithAFloodArrives) {
+  start_hosts();
+  send_flood();
+  std::vector vnis(kRunLength, kFloodVni);
+  vnis.back() = kQuietVni;
+  for (int run = 0; run < 100; ++run) {
+    send_numbered_packets(vnis);
+  }
+  EXPECT_EQ(count_queued_packets()[kQuietVni], 100);
+}
+
+TEST_P(QueueShareTest, FloodDuringAHandoverCostsOnlyItsOwnNetwork) {
+  start_hosts();
+  std::vector<io::ExportedDevice> exported;
+  exported.push_back(host_[0]->export_device());
+  Uplinks successors = io::import_uplinks(config_, std::move(exported));
+  successors[0]->import_position(host_[0]->export_position());
+  send_flood();
+  send_numbered_packets({kQuietVni});
+  host_ = start_uplinks(std::move(successors), poller_);
+  send_flood();
+  send_numbered_packets({kQuietVni});
+  EXPECT_GT(get_counter(*host_[0], "frames_over_share"), 0);
+  EXPECT_EQ(count_queued_packets()[kQuietVni], 2);
+}
+
+// Release 0.4.0 inherits the program, and credits nothing.
+TEST_P(QueueShareTest, ProgramDropsNothingForASuccessorThatDoesNotKnowIt) {
+  start_hosts();
+  host_[0]->export_device();
+  host_[0]->export_position();
+  send_flood();
+  EXPECT_EQ(get_counter(*host_[0], "frames_over_share"), 0);
+
+  // The handover is aborted. An AF_XDP ring has overflowed with charged packets, which the empty
+  // queue corrects.
+  count_queued_packets();
+  count_queued_packets();
+  for (int run = 0; run < 80; ++run) {
+    send_numbered_packets(std::vector(kRunLength, kFloodVni));
+  }
+  EXPECT_EQ(count_queued_packets()[kFloodVni], 80 * kRunLength);
+  send_flood();
+  EXPECT_GT(get_counter(*host_[0], "frames_over_share"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Types, QueueShareTest,
+                         ::testing::Values(UplinkType::kUdp, UplinkType::kUdpWithoutOffload,
+                                           UplinkType::kXdp),
+                         [](const auto& info) { return kTypeNames[info.index]; });
+
 INSTANTIATE_TEST_SUITE_P(Types, KernelUplinkTest,
                          ::testing::Values(UplinkType::kUdp, UplinkType::kUdpWithoutOffload,
                                            UplinkType::kXdp),

@@ -17,6 +17,8 @@ class Adapter {
   virtual void export_state(state::EthernetUplink& state, ExportWriter& writer) const = 0;
   /// Called when this process starts serving.
   virtual void activate() {}
+  /// No worker reads any more, and another process may continue.
+  virtual void freeze() const {}
   /// Any thread. `needs_reopen` means that make_replacement() can succeed now.
   virtual DeviceHealth check_health() const { return {}; }
   /// Releases what this adapter still holds of its interface, and opens that again.

@@ -505,6 +505,7 @@ std::string EthernetUplink::export_position() const {
     }
   }
   if (worker_index_ == 0) {
+    adapter_->freeze();
     state::TapPort fragments;
     shared_->fragments.remove_expired_datagrams(std::chrono::steady_clock::now());
     shared_->fragments.export_fragments(fragments);

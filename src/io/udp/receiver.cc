@@ -20,8 +20,9 @@ uint32_t get_later_position(uint32_t first, uint32_t second) {
 
 }  // namespace
 
-Receiver::Receiver(common::FileDescriptor socket, wire::Format format)
-    : socket_(std::move(socket)), format_(format) {
+Receiver::Receiver(common::FileDescriptor socket, wire::Format format,
+                   std::optional<ShareFilter> share_filter)
+    : socket_(std::move(socket)), format_(format), share_filter_(std::move(share_filter)) {
   messages_.reserve(kMessageCount);
   for (size_t index = 0; index < kMessageCount; ++index) {
     Slot& slot = slots_[index];
@@ -39,6 +40,18 @@ void Receiver::join_arrival_order(std::shared_ptr<ArrivalOrder> order, uint32_t 
   order->add_socket(worker_index, socket_.get());
   arrival_order_ = std::move(order);
   worker_index_ = worker_index;
+}
+
+void Receiver::start_filter() {
+  if (share_filter_) {
+    share_filter_->attach_to_socket(socket_.get());
+  }
+}
+
+void Receiver::suspend_filter() const {
+  if (share_filter_) {
+    share_filter_->get_account().suspend_enforcing();
+  }
 }
 
 bool Receiver::is_in_arrival_order(wire::Bytes payload, bool is_oldest) {
@@ -102,6 +115,7 @@ void Receiver::read_socket(size_t max_count) {
   }
   messages_.clear();
   next_message_ = 0;
+  const int32_t charged_cost = share_filter_ ? share_filter_->get_account().get_total_cost() : 0;
   const int count = ::recvmmsg(socket_.get(), headers_.data(), max_count, 0, nullptr);
   const bool is_empty = count < 0 ? errno == EAGAIN : count < static_cast<int>(max_count);
   for (int index = 0; index < count; ++index) {
@@ -113,6 +127,29 @@ void Receiver::read_socket(size_t max_count) {
   if (is_empty) {
     read_position_ = marked_position_;
   }
+  if (share_filter_) {
+    const int32_t remaining_cost = charged_cost - credit_messages();
+    if (is_empty) {
+      share_filter_->get_account().on_queue_empty(remaining_cost);
+    }
+  }
+}
+
+int32_t Receiver::credit_messages() {
+  ShareAccount& account = share_filter_->get_account();
+  int32_t total_cost = 0;
+  for (const auto& [packet, segment_size] : messages_) {
+    const size_t size = packet.payload.size();
+    const int32_t cost = get_datagram_cost(
+        size, size <= segment_size ? 1 : (size + segment_size - 1) / segment_size);
+    account.credit_packet(size < kMinTunnelHeaderSize
+                              ? 0
+                              : wire::load_big_endian<uint32_t>(&packet.payload[kVniOffset]) >> 8,
+                          cost);
+    total_cost += cost;
+  }
+  account.finish_batch();
+  return total_cost;
 }
 
 Receiver::Message Receiver::parse_message(mmsghdr& header) const {
@@ -152,7 +189,15 @@ uint32_t Receiver::mark_backlog() {
 
 uint64_t Receiver::get_overflow_count() const { return get_memory_statistic(SK_MEMINFO_DROPS); }
 
+uint64_t Receiver::get_over_share_count() const {
+  return share_filter_ ? share_filter_->get_account().get_dropped_frame_count() : 0;
+}
+
 double Receiver::get_queue_usage() const {
+  if (share_filter_) {
+    return static_cast<double>(share_filter_->get_account().get_total_cost()) /
+           ShareFilter::kMaxNetworkCost;
+  }
   return static_cast<double>(get_memory_statistic(SK_MEMINFO_RMEM_ALLOC)) /
          get_memory_statistic(SK_MEMINFO_RCVBUF);
 }

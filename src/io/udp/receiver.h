@@ -12,18 +12,25 @@
 #include "io/mapping.h"
 #include "io/state.pb.h"
 #include "io/udp/arrival_order.h"
+#include "io/udp/share_filter.h"
 
 namespace overlay::io::udp {
 
 /// Reads one tunnel port's socket in batches, and splits datagrams that GRO has coalesced.
 class Receiver {
  public:
-  Receiver(common::FileDescriptor socket, wire::Format format);
+  Receiver(common::FileDescriptor socket, wire::Format format,
+           std::optional<ShareFilter> share_filter = std::nullopt);
   Receiver(const Receiver&) = delete;
   Receiver& operator=(const Receiver&) = delete;
 
   /// Call before the first packet is received or imported.
   void join_arrival_order(std::shared_ptr<ArrivalOrder> order, uint32_t worker_index);
+
+  /// Call it once the socket's SO_REUSEPORT group is complete.
+  void start_filter();
+  /// Call it at the freeze of a handover.
+  void suspend_filter() const;
 
   /// The packets stay readable until the next call. Returns 0, with buffered packets, while another
   /// worker has earlier ones in the ArrivalOrder.
@@ -47,6 +54,8 @@ class Receiver {
 
   const common::FileDescriptor& get_socket() const { return socket_; }
   uint64_t get_overflow_count() const;
+  uint64_t get_over_share_count() const;
+  /// As a fraction of what a sole network may queue.
   double get_queue_usage() const;
 
  private:
@@ -67,6 +76,8 @@ class Receiver {
   };
 
   void read_socket(size_t max_count);
+  /// Credits `messages_`, and returns their cost.
+  int32_t credit_messages();
   size_t take_packets(std::span<datapath::InboundPacket> packets);
   /// `is_oldest` if every earlier packet of this receiver is delivered.
   bool is_in_arrival_order(wire::Bytes payload, bool is_oldest);
@@ -75,6 +86,7 @@ class Receiver {
 
   common::FileDescriptor socket_;
   wire::Format format_;
+  std::optional<ShareFilter> share_filter_;
   Mapping buffers_ = map_private_memory(kMessageCount * kBufferSize);
   std::array<Slot, kMessageCount> slots_;
   std::array<mmsghdr, kMessageCount> headers_;

@@ -112,7 +112,8 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
       socket = open_receive_socket(config.address, port, worker_index, config.worker_count,
                                    device.segmentation_offload);
     }
-    receivers_[format] = std::make_unique<Receiver>(std::move(socket), format);
+    receivers_[format] =
+        std::make_unique<Receiver>(std::move(socket), format, ShareFilter::load_filter());
   }
   open_lanes(config.address, worker_index, reader);
   if (worker_index == 0) {
@@ -158,6 +159,7 @@ void UdpUplink::start(Poller& poller, DeviceCallbacks callbacks) {
   callbacks_ = std::move(callbacks);
   for (const auto& receiver : receivers_) {
     if (receiver) {
+      receiver->start_filter();
       receive_watch_.add_descriptor(poller, receiver->get_socket().get(), Poller::Trigger::kLevel,
                                     callbacks_.on_readable);
     }
@@ -274,6 +276,7 @@ std::string UdpUplink::export_position() const {
   state::UdpPosition position;
   for (const auto& receiver : receivers_) {
     if (receiver) {
+      receiver->suspend_filter();
       receiver->export_buffered_packets(position);
     }
   }
@@ -308,7 +311,13 @@ double UdpUplink::get_receive_queue_usage() const {
 }
 
 std::vector<DeviceCounter> UdpUplink::get_counters() const {
-  return {{"drop_send_failed", send_drop_count_}, {"drop_receive_socket", get_overflow_count()}};
+  uint64_t over_share_count = 0;
+  for (const auto& receiver : receivers_) {
+    over_share_count += receiver ? receiver->get_over_share_count() : 0;
+  }
+  return {{"drop_send_failed", send_drop_count_},
+          {"drop_receive_socket", get_overflow_count()},
+          {"frames_over_share", over_share_count}};
 }
 
 }  // namespace

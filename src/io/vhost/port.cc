@@ -53,7 +53,7 @@ class BackendPort final : public vhost::VhostUserPort {
     return writer.finish_export();
   }
 
-  /// A handover calls it between stop() and the successor's start(). Otherwise the checkpoint's
+  /// A handover calls it before the successor's start(). Otherwise the checkpoint's
   /// holder would serve the session beside the successor, once this process has ended.
   std::string export_position() const override {
     backend_.invalidate_checkpoint();

@@ -130,6 +130,14 @@ class XdpAdapter final : public Adapter {
     }
   }
 
+  void freeze() const override {
+    for (const Device& device : devices_) {
+      for (const auto& link : std::span(links).subspan(device.first_link, device.queue_count)) {
+        static_cast<const xdp::Socket&>(*link).suspend_shares();
+      }
+    }
+  }
+
   DeviceHealth check_health() const override {
     if (control_socket_->is_bound()) {
       return {bond_error_.empty() ? find_queue_error() : bond_error_};
@@ -188,6 +196,7 @@ class XdpAdapter final : public Adapter {
       saved.set_name(device.name);
       saved.set_port_map(writer.add_descriptor(device.port_map));
       saved.set_socket_map(writer.add_descriptor(device.socket_map));
+      saved.set_share_map(writer.add_descriptor(device.share_map));
       saved.set_link(writer.add_descriptor(device.attachment));
       for (const auto& link : std::span(links).subspan(device.first_link, device.queue_count)) {
         static_cast<const xdp::Socket&>(*link).export_state(*saved.add_sockets(), writer);
@@ -207,6 +216,7 @@ class XdpAdapter final : public Adapter {
     size_t queue_count;
     common::FileDescriptor socket_map;
     common::FileDescriptor port_map;
+    common::FileDescriptor share_map;
     common::FileDescriptor attachment = {};
     bool is_active = true;
   };
@@ -302,16 +312,21 @@ class XdpAdapter final : public Adapter {
                       interface_, links.size() + queue_count, kMaxQueueCount));
     }
     disable_vlan_stripping(request);
-    Device device = {name, links.size(), queue_count, xdp::create_socket_map(queue_count),
-                     xdp::create_port_map()};
+    Device device = {name,
+                     links.size(),
+                     queue_count,
+                     xdp::create_socket_map(queue_count),
+                     xdp::create_port_map(),
+                     create_share_map(queue_count)};
     for (uint32_t queue_index = 0; queue_index < queue_count; ++queue_index) {
       auto socket = xdp::Socket::open_socket(interface_index, queue_index);
       xdp::insert_socket(device.socket_map.get(), queue_index, socket->get_descriptor());
+      socket->open_share_account(device.share_map.get(), queue_index).start_enforcing();
       links.push_back(std::move(socket));
     }
     xdp::set_redirected_formats(device.port_map.get(), formats);
     device.attachment = xdp::attach_program(interface_index, address, device.socket_map.get(),
-                                            device.port_map.get());
+                                            device.port_map.get(), device.share_map.get());
     devices_.push_back(std::move(device));
   }
 
@@ -332,12 +347,16 @@ class XdpAdapter final : public Adapter {
   }
 
   void import_device(const state::XdpInterface& state, ExportReader& reader) {
-    devices_.push_back({state.name(), links.size(), static_cast<size_t>(state.sockets_size()),
-                        reader.take_descriptor(state.socket_map()),
-                        reader.take_descriptor(state.port_map()),
-                        reader.take_descriptor(state.link())});
-    for (const state::XdpSocket& socket : state.sockets()) {
-      links.push_back(xdp::Socket::import_socket(socket, reader));
+    devices_.push_back(
+        {state.name(), links.size(), static_cast<size_t>(state.sockets_size()),
+         reader.take_descriptor(state.socket_map()), reader.take_descriptor(state.port_map()),
+         reader.take_optional_descriptor(state.share_map()), reader.take_descriptor(state.link())});
+    for (int queue_index = 0; queue_index < state.sockets_size(); ++queue_index) {
+      auto socket = xdp::Socket::import_socket(state.sockets(queue_index), reader);
+      if (const common::FileDescriptor& share_map = devices_.back().share_map) {
+        socket->open_share_account(share_map.get(), queue_index).accept_handover();
+      }
+      links.push_back(std::move(socket));
     }
   }
 

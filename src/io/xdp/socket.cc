@@ -6,6 +6,7 @@
 
 #include "io/copy.h"
 #include "io/socket_option.h"
+#include "io/xdp/charged_vni.h"
 
 namespace overlay::io::xdp {
 namespace {
@@ -84,15 +85,31 @@ std::unique_ptr<Socket> Socket::import_socket(const state::XdpSocket& state, Exp
 }
 
 void Socket::export_state(state::XdpSocket& state, ExportWriter& writer) const {
+  if (share_account_) {
+    share_account_->begin_handover();
+  }
   state.set_socket(writer.add_descriptor(socket_));
   state.set_memory(writer.add_descriptor(memory_file_));
 }
 
+ShareAccount& Socket::open_share_account(int share_map, uint32_t queue_index) {
+  return share_account_.emplace(share_map, queue_index, int32_t{kReceiveCount}, kShareWeight);
+}
+
 void Socket::start(Poller& poller, DeviceCallbacks callbacks) {
+  if (share_account_) {
+    share_account_->start_enforcing();
+  }
   watch_.add_descriptor(poller, socket_.get(), Poller::Trigger::kLevel, callbacks.on_readable);
   const std::lock_guard lock(mutex_);
   is_started_ = true;
   run_transmission();
+}
+
+void Socket::suspend_shares() const {
+  if (share_account_) {
+    share_account_->suspend_enforcing();
+  }
 }
 
 void Socket::stop() {
@@ -104,6 +121,7 @@ void Socket::stop() {
 size_t Socket::receive(std::span<wire::Bytes> frames) {
   retry_transmission();
   const uint32_t first_index = receive_ring_.load_consumer();
+  const int32_t charged_count = share_account_ ? share_account_->get_total_cost() : 0;
   unreleased_count_ = std::min<size_t>(frames.size(), receive_ring_.load_producer() - first_index);
   for (uint32_t offset = 0; offset < unreleased_count_; ++offset) {
     const xdp_desc& descriptor = receive_ring_[first_index + offset];
@@ -111,6 +129,9 @@ size_t Socket::receive(std::span<wire::Bytes> frames) {
     prefetch_frame_head<Access::kRead>(frames[offset].data(), descriptor.len);
   }
   watch_.count_packets(unreleased_count_);
+  if (unreleased_count_ == 0 && !frames.empty() && share_account_) {
+    share_account_->on_queue_empty(charged_count);
+  }
   if (unreleased_count_ == 0 && fill_ring_.needs_wakeup()) {
     ::recv(socket_.get(), nullptr, 0, MSG_DONTWAIT);
   }
@@ -121,10 +142,20 @@ void Socket::release() {
   uint32_t receive_index = receive_ring_.load_consumer();
   uint32_t fill_index = fill_ring_.load_producer();
   for (; unreleased_count_ > 0; --unreleased_count_) {
-    fill_ring_[fill_index++] = receive_ring_[receive_index++].addr / kChunkSize * kChunkSize;
+    const xdp_desc& descriptor = receive_ring_[receive_index++];
+    if (share_account_) {
+      share_account_->credit_packet(descriptor.len < kChargedHeaderSize
+                                        ? 0
+                                        : get_charged_vni(memory_.get() + descriptor.addr),
+                                    1);
+    }
+    fill_ring_[fill_index++] = descriptor.addr / kChunkSize * kChunkSize;
   }
   receive_ring_.store_consumer(receive_index);
   fill_ring_.store_producer(fill_index);
+  if (share_account_) {
+    share_account_->finish_batch();
+  }
 }
 
 size_t Socket::reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) {
@@ -210,13 +241,18 @@ void Socket::erase_unsent_frames() {
   }
 }
 
+uint64_t Socket::get_over_share_count() const {
+  return share_account_ ? share_account_->get_dropped_frame_count() : 0;
+}
+
 uint64_t Socket::get_overflow_count() const {
   const auto statistics = get_xdp_option<xdp_statistics>(socket_.get(), XDP_STATISTICS);
-  return statistics.rx_dropped + statistics.rx_ring_full;
+  return statistics.rx_dropped + statistics.rx_ring_full + get_over_share_count();
 }
 
 void Socket::append_counters(std::vector<DeviceCounter>& counters) const {
   add_counter(counters, "drop_receive_socket", get_overflow_count());
+  add_counter(counters, "frames_over_share", get_over_share_count());
   const std::lock_guard lock(mutex_);
   add_counter(counters, "drop_send_failed", oversize_count_ + device_drop_count_);
 }

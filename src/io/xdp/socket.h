@@ -4,10 +4,12 @@
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 
 #include "io/export.h"
 #include "io/input_watch.h"
 #include "io/link.h"
+#include "io/share_account.h"
 #include "io/xdp/ring.h"
 
 namespace overlay::io::xdp {
@@ -22,6 +24,10 @@ class Socket final : public Link {
   static std::unique_ptr<Socket> open_socket(uint32_t interface_index, uint32_t queue_index);
   static std::unique_ptr<Socket> import_socket(const state::XdpSocket& state, ExportReader& reader);
   void export_state(state::XdpSocket& state, ExportWriter& writer) const;
+  /// The XDP program charges this socket's frames to entry `queue_index` of `share_map`.
+  ShareAccount& open_share_account(int share_map, uint32_t queue_index);
+  /// See ShareAccount::suspend_enforcing().
+  void suspend_shares() const;
   int get_descriptor() const { return socket_.get(); }
 
   void start(Poller& poller, DeviceCallbacks callbacks) override;
@@ -48,11 +54,14 @@ class Socket final : public Link {
 
  private:
   static constexpr uint32_t kReceiveCount = 4096;
+  /// A sole network may fill seven eighths of the ring.
+  static constexpr int32_t kShareWeight = 7;
   static constexpr uint32_t kTransmitCount = 512;
   /// The receive chunks come first. Transmit descriptor `i` always uses the same chunk.
   static constexpr size_t kMemorySize = (kReceiveCount + kTransmitCount) * kChunkSize;
 
   Socket(common::FileDescriptor socket, common::FileDescriptor memory_file, Mapping memory);
+  uint64_t get_over_share_count() const;
   /// Call with `mutex_` held.
   void run_transmission();
   /// Call with `mutex_` held, while the kernel does not read the transmit ring.
@@ -65,6 +74,8 @@ class Socket final : public Link {
   Ring<xdp_desc, kReceiveCount> receive_ring_;
   Ring<uint64_t, kReceiveCount> fill_ring_;
   uint32_t unreleased_count_ = 0;
+  /// Empty with the XDP program of release 0.4.0, which lasts until a restart.
+  std::optional<ShareAccount> share_account_;
   InputWatch watch_;
 
   /// Guards the members below.
