@@ -11,6 +11,7 @@
 #include "adopt/import.h"
 #include "adopt/libvirt_hook.h"
 #include "adopt/preconditions.h"
+#include "adopt/underlay_check.h"
 #include "bridge/tunnel_settings.h"
 #include "common/address.h"
 #include "common/file.h"
@@ -112,6 +113,9 @@ bool sync_entries(const Arguments& arguments, ctl::api::HeldInventory& held_inve
     }
   }
   check_layout(view, links);
+  if (const auto problems = list_source_address_problems(view, networks); !problems.empty()) {
+    throw std::runtime_error(fmt::to_string(fmt::join(problems, "\n  ")));
+  }
   return true;
 }
 

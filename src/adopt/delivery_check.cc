@@ -45,8 +45,9 @@ std::vector<std::string> list_delivery_problems(const HostView& view, LiveDaemon
   std::vector<std::string> problems;
   std::ranges::transform(silent_peers, std::back_inserter(problems), [](uint32_t peer) {
     return fmt::format(
-        "the overlayd of {} does not answer this one; compare their control keys, and check that "
-        "firewalls pass VXLAN from source ports {} and above",
+        "the overlayd of {} does not answer this one, so no frame would pass between them; compare "
+        "their control keys, and check that firewalls and NAT pass VXLAN from source ports {} and "
+        "above unchanged",
         common::format_ipv4(peer), wire::kFirstLanePort);
   });
   return problems;

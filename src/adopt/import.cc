@@ -7,6 +7,7 @@
 
 #include "adopt/host_view.h"
 #include "bridge/port_identity.h"
+#include "bridge/steering_maps.h"
 #include "common/address.h"
 #include "common/toml_reader.h"
 #include "inventory/validation.h"
@@ -26,6 +27,12 @@ auto& find_or_add_entry(Entries& entries, Predicate predicate) {
 uint32_t select_address(const ImportOptions& options, std::span<const VxlanNetwork> networks) {
   if (options.address) {
     return *options.address;
+  }
+  if (networks.empty()) {
+    throw InputError(
+        fmt::format("no bridge has a VXLAN device on UDP port {}; pass --address to import the "
+                    "host without VMs",
+                    bridge::kVxlanUdpPort));
   }
   std::set<uint32_t> addresses;
   for (const VxlanNetwork& network : networks) {

@@ -9,6 +9,7 @@
 
 #include "adopt/fdb_sync.h"
 #include "adopt/refusal_error.h"
+#include "adopt/underlay_check.h"
 #include "adopt/vxlan_settings.h"
 #include "bridge/port_identity.h"
 #include "bridge/tunnel_settings.h"
@@ -21,6 +22,8 @@ using common::format_mac;
 
 /// The inner Ethernet header and the outer IPv4, UDP and VXLAN headers.
 constexpr uint32_t kVxlanOverhead = 50;
+constexpr const char* kGroupMaskProblem =
+    "group_fwd_mask: frames for the link-local groups would be dropped";
 constexpr uint64_t kLocallyAdministeredBit = uint64_t{2} << 40;
 
 /// The bridge and its ports keep forwarding, so their other settings keep their effect.
@@ -38,11 +41,14 @@ class NetworkCheck {
     for (const std::string& address : bridge.address_texts) {
       add_problem("bridge {} has the address {}, which no VM could reach", bridge.name, address);
     }
-    for (const auto& [type, name] : {std::pair{IFLA_BR_VLAN_FILTERING, "vlan_filtering"},
-                                     {IFLA_BR_STP_STATE, "stp_state"},
-                                     {IFLA_BR_GROUP_FWD_MASK, "group_fwd_mask"}}) {
+    for (const auto& [type, description] :
+         {std::pair{IFLA_BR_VLAN_FILTERING,
+                    "vlan_filtering: overlayd would take all its VLANs as one network"},
+          {IFLA_BR_STP_STATE,
+           "stp_state: its BPDUs would not reach other hosts, so it would miss loops"},
+          {IFLA_BR_GROUP_FWD_MASK, kGroupMaskProblem}}) {
       if (bridge.settings.get_integer(type) != 0) {
-        add_problem("bridge {} has {}, which is not supported", bridge.name, name);
+        add_problem("bridge {} has {}", bridge.name, description);
       }
     }
     for (const Link& link : context_.links) {
@@ -54,8 +60,7 @@ class NetworkCheck {
       }
       if (link.master_ifindex == bridge.ifindex &&
           link.port_settings.get_integer(IFLA_BRPORT_GROUP_FWD_MASK) != 0) {
-        add_problem("port {} of bridge {} has group_fwd_mask, which is not supported", link.name,
-                    bridge.name);
+        add_problem("port {} of bridge {} has {}", link.name, bridge.name, kGroupMaskProblem);
       }
     }
   }
@@ -84,30 +89,30 @@ class NetworkCheck {
 
   void check_tunnel() {
     const Link& tunnel = network_.vxlan_device;
-    std::vector<std::string> settings = list_unsupported_settings(tunnel.settings);
-    if (std::erase(settings, "tos inherit") != 0 && !context_.has_dscp_classes) {
-      add_problem(
-          "VXLAN device {} has tos inherit; list the underlay's DSCP values in overlayd's "
-          "dscp_classes",
-          tunnel.name);
-    }
+    std::vector<UnsupportedSetting> settings = list_unsupported_settings(tunnel.settings);
+    std::erase_if(settings, [&](const UnsupportedSetting& setting) {
+      return setting.name == "tos inherit" && context_.has_dscp_classes;
+    });
     if (network_.local_address != 0 && network_.local_address != context_.view.address) {
-      settings.push_back("local " + common::format_ipv4(network_.local_address));
+      settings.push_back({"local " + common::format_ipv4(network_.local_address),
+                          "overlayd would use the host's address in the inventory, and get no "
+                          "packets for this one"});
     }
     // No forwarding entries are written for remote VMs, so their frames may be flooded.
     if (tunnel.port_settings.get_integer(IFLA_BRPORT_UNICAST_FLOOD) == 0) {
-      settings.emplace_back("flood off");
+      settings.push_back(
+          {"flood off", "frames for a VM that the bridge has not learned would be lost"});
     }
     if (bridge::has_root_qdisc(tunnel)) {
-      settings.push_back("the qdisc " + tunnel.root_qdisc);
+      settings.push_back({"the qdisc " + tunnel.root_qdisc, "frames would bypass it"});
     }
     if (std::ranges::any_of(
             context_.netlink.list_filter_handles(tunnel.ifindex),
             [](uint32_t handle) { return handle != bridge::kEgressSite.filter_handle; })) {
-      settings.emplace_back("a tc filter");
+      settings.push_back({"a tc filter", "frames for other hosts would bypass an egress filter"});
     }
-    for (const std::string& setting : settings) {
-      add_problem("VXLAN device {} has {}, which overlayd does not preserve", tunnel.name, setting);
+    for (const auto& [name, consequence] : settings) {
+      add_problem("VXLAN device {} has {}: {}", tunnel.name, name, consequence);
     }
     const uint32_t required_mtu = std::min(
         tunnel.mtu + kVxlanOverhead, get_address_holder(context_.links, context_.view.address).mtu);
@@ -212,8 +217,10 @@ std::vector<std::string> list_other_port_problems(std::span<const Link> links) {
   std::vector<std::string> problems;
   for (const Link& link : links) {
     if (link.vxlan && link.vxlan->udp_port != bridge::kVxlanUdpPort && link.master_ifindex != 0) {
-      problems.push_back(fmt::format("VXLAN device {} has dstport {}, and overlayd uses only {}",
-                                     link.name, link.vxlan->udp_port, bridge::kVxlanUdpPort));
+      problems.push_back(
+          fmt::format("VXLAN device {} has dstport {}, and overlayd uses only {}: the kernel would "
+                      "keep carrying its frames, past the tag rules",
+                      link.name, link.vxlan->udp_port, bridge::kVxlanUdpPort));
     }
   }
   return problems;
@@ -237,6 +244,8 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
     check.check_guest_ports();
     check.check_remote_entries();
   }
+  std::ranges::move(list_ipsec_problems(context.view), std::back_inserter(problems));
+  std::ranges::move(list_arrival_problems(context.view, networks), std::back_inserter(problems));
   for (const std::string& name : context.view.moving_vms) {
     problems.push_back(fmt::format("the move of VM {} has not finished", name));
   }

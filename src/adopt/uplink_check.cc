@@ -5,25 +5,13 @@
 #include <algorithm>
 
 #include "bridge/adoption_record.h"
+#include "bridge/uplink_offloads.h"
 #include "io/probe/echo_prober.h"
 
 namespace overlay::adopt {
 namespace {
 
 constexpr auto kEchoTimeout = std::chrono::milliseconds(200);
-
-/// True if the packets that IP receives on `device` can have passed `uplink`: it is that device, or
-/// lies below it as the port of a bond, bridge or VRF, or as the parent of a VLAN or macvlan.
-bool is_at_or_below(std::span<const Link> links, int uplink, const Link& device) {
-  if (device.ifindex == uplink) {
-    return true;
-  }
-  return std::ranges::any_of(links, [&](const Link& lower) {
-    const bool is_parent = device.kind != "veth" && lower.ifindex == device.parent_ifindex;
-    return (lower.master_ifindex == device.ifindex || is_parent) &&
-           is_at_or_below(links, uplink, lower);
-  });
-}
 
 }  // namespace
 
@@ -44,9 +32,10 @@ std::vector<std::string> list_uplink_problems(const HostView& view, std::span<co
   prober.probe_peers(view.list_peers(), kEchoTimeout);
   for (const int ifindex : prober.get_arrival_ifindexes()) {
     const Link* device = bridge::find_link(links, ifindex);
-    if (device != nullptr && std::ranges::none_of(uplinks, [&](int uplink) {
-          return is_at_or_below(links, uplink, *device);
-        })) {
+    if (device != nullptr &&
+        std::ranges::none_of(
+            bridge::list_receiving_devices(links, *device),
+            [&](const Link* lower) { return std::ranges::count(uplinks, lower->ifindex) != 0; })) {
       problems.push_back(
           fmt::format("packets of other hosts arrive on {0}, which is no uplink; pass --uplink {0}",
                       device->name));

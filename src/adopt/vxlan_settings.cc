@@ -32,50 +32,64 @@ constexpr std::array<uint16_t, 16> kAcceptedTypes = {IFLA_VXLAN_ID,
                                                      kLocalBypass,
                                                      kReservedBits};
 
-std::string describe_setting(uint16_t type, uint64_t value) {
+UnsupportedSetting describe_setting(uint16_t type, uint64_t value) {
+  constexpr std::string_view kTimeToLive =
+      "packets would have a TTL of 64, which changes only how many routers they can pass";
   switch (type) {
     case IFLA_VXLAN_TTL:
-      return fmt::format("ttl {}", value);
+      return {fmt::format("ttl {}", value), kTimeToLive};
     case IFLA_VXLAN_TTL_INHERIT:
-      return "ttl inherit";
+      return {"ttl inherit", kTimeToLive};
     case IFLA_VXLAN_TOS:
-      return value == 1 ? "tos inherit" : fmt::format("tos {:#x}", value);
+      if (value == 1) {
+        return {"tos inherit",
+                "packets would lose their guests' DSCP, unless overlayd's dscp_classes lists the "
+                "underlay's values"};
+      }
+      return {fmt::format("tos {:#x}", value),
+              "packets would lose that DSCP, and so their class in the underlay"};
     case IFLA_VXLAN_PORT_RANGE:
-      return "srcport";
+      return {"srcport",
+              "packets would have source ports from 61440, and a firewall that expects the range "
+              "would drop them"};
     case IFLA_VXLAN_PROXY:
-      return "proxy";
+      return {"proxy",
+              "nothing would answer the guests' ARP and neighbor solicitations for VMs on "
+              "unmanaged hosts, which would become unreachable"};
     case IFLA_VXLAN_RSC:
-      return "rsc";
+      return {"rsc", "packets would go to their router instead of directly to their destination"};
     case IFLA_VXLAN_GROUP6:
     case IFLA_VXLAN_LOCAL6:
-      return "an IPv6 underlay";
+      return {"an IPv6 underlay", "its guests would be cut off, because overlayd uses only IPv4"};
     case IFLA_VXLAN_REMCSUM_TX:
-      return "remcsumtx";
+      return {"remcsumtx", "the peers would get complete inner checksums, at more CPU time"};
     case IFLA_VXLAN_REMCSUM_RX:
-      return "remcsumrx";
+      return {"remcsumrx", "the frames of a peer with remcsumtx would arrive with wrong checksums"};
     case IFLA_VXLAN_GBP:
-      return "gbp";
+      return {"gbp",
+              "frames would lose their group policy marks, so the rules that test those would no "
+              "longer match"};
     case IFLA_VXLAN_GPE:
-      return "gpe";
+      return {"gpe", "its guests would be cut off, because overlayd does not have that header"};
     default:
-      return fmt::format("the unknown netlink attribute {}", type);
+      return {fmt::format("the unknown netlink attribute {}", type), "whatever it does would end"};
   }
 }
 
 }  // namespace
 
-std::vector<std::string> list_unsupported_settings(const bridge::Attributes& settings) {
-  std::vector<std::string> names;
+std::vector<UnsupportedSetting> list_unsupported_settings(const bridge::Attributes& settings) {
+  std::vector<UnsupportedSetting> unsupported;
   for (const auto& [type, payload] : settings) {
     const uint64_t value = settings.get_integer(type);
     // An attribute without a payload is a flag that is set.
     const bool is_zero = !payload.empty() && payload.find_first_not_of('\0') == std::string::npos;
     if (!is_zero && std::ranges::count(kAcceptedTypes, type) == 0 &&
         (type != IFLA_VXLAN_TTL || value != kOverlayTimeToLive)) {
-      names.push_back(describe_setting(type, value));
+      unsupported.push_back(describe_setting(type, value));
     }
   }
-  return names;
+  return unsupported;
 }
 
 }  // namespace overlay::adopt

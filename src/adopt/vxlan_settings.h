@@ -9,8 +9,14 @@
 
 namespace overlay::adopt {
 
-/// Returns the settings that overlayd does not preserve, by their names in `ip -details link`. An
-/// attribute that a later kernel adds is accepted only with the value 0.
-std::vector<std::string> list_unsupported_settings(const bridge::Attributes& settings);
+struct UnsupportedSetting {
+  /// As in `ip -details link`.
+  std::string name;
+  /// What would change if overlayd replaced the device.
+  std::string_view consequence;
+};
+
+/// An attribute that a later kernel adds is accepted only with the value 0.
+std::vector<UnsupportedSetting> list_unsupported_settings(const bridge::Attributes& settings);
 
 }  // namespace overlay::adopt

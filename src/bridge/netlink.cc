@@ -103,6 +103,8 @@ int append_link(nl_msg* message, void* links) {
                         static_cast<size_t>(nlmsg_attrlen(header, sizeof *info))});
   Attributes kind = parse_attributes(attributes[IFLA_LINKINFO]);
   const std::string& mac = attributes[IFLA_ADDRESS];
+  rtnl_link_stats64 statistics{};
+  attributes[IFLA_STATS64].copy(reinterpret_cast<char*>(&statistics), sizeof statistics);
   Link link{.ifindex = info->ifi_index,
             .name = get_text(attributes[IFLA_IFNAME]),
             .kind = get_text(kind[IFLA_INFO_KIND]),
@@ -114,6 +116,7 @@ int append_link(nl_msg* message, void* links) {
             .mtu = static_cast<uint32_t>(attributes.get_integer(IFLA_MTU)),
             .max_mtu = static_cast<uint32_t>(attributes.get_integer(IFLA_MAX_MTU)),
             .queue_length = static_cast<uint32_t>(attributes.get_integer(IFLA_TXQLEN)),
+            .transmit_drop_count = statistics.tx_dropped,
             .is_up = (info->ifi_flags & IFF_UP) != 0,
             .has_carrier = (info->ifi_flags & IFF_LOWER_UP) != 0,
             .alias = get_text(attributes[IFLA_IFALIAS]),

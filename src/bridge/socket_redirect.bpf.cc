@@ -48,7 +48,7 @@ extern "C" [[gnu::section("socket")]] int overlay_select(__sk_buff* skb) {
   const auto source = load_big_endian<Ipv4Address>(ip + 12);
   *pending = source;
   if (!is_control && find_value(peer_map, source) == nullptr) {
-    insert_value(peer_map, source, get_sending_owner(ip, tunnel));
+    insert_value(peer_map, source, get_sending_owner(tunnel));
   }
   const uint32_t ifindex = skb->ingress_ifindex;
   return verdict != kVerdictDaemon && is_owner && find_value(arrival_map, ifindex) == nullptr &&

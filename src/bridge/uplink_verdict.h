@@ -25,14 +25,10 @@ inline constexpr uint32_t kTunnelHeaderSize = wire::kUdpHeaderSize + 8;
   return wire::load_big_endian<uint32_t>(tunnel + 12) >> 8 == wire::kManagementVni;
 }
 
-/// The forwarder that has sent a packet with the outer IPv4 header `ip`.
-[[gnu::always_inline]] inline SteeringOwner get_sending_owner(const uint8_t* ip,
-                                                              const uint8_t* tunnel) {
-  // A kernel with a wide ip_local_port_range uses the lanes' ports too, but by default without DF.
-  return wire::is_lane_port(wire::load_big_endian<uint16_t>(tunnel)) &&
-                 (wire::load_big_endian<uint16_t>(ip + 6) & wire::kDontFragment) != 0
-             ? kOwnerDaemon
-             : kOwnerKernel;
+/// The forwarder that has sent a packet. overlayd sets no DF for a host that it takes as unmanaged,
+/// so only the source port tells.
+[[gnu::always_inline]] inline SteeringOwner get_sending_owner(const uint8_t* tunnel) {
+  return wire::is_lane_port(wire::load_big_endian<uint16_t>(tunnel)) ? kOwnerDaemon : kOwnerKernel;
 }
 
 }  // namespace overlay::bridge

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <ctime>
 
+#include "bridge/uplink_offloads.h"
 #include "protocol/stage.h"
 
 namespace overlay::daemon {
@@ -328,6 +329,15 @@ void AdoptedPorts::refresh_links(Classifier& classifier) {
   record_failure("restore the segmenter",
                  [&] { steering.restore_segmenter(classifier.netlink, classifier.links); });
   record_failure("attach the uplinks", [&] { attach_uplinks(classifier); });
+  record_failure("turn off rx-gro-list", [&] {
+    for (const auto& [ifindex, device] : steering.list_devices()) {
+      const bridge::Link* link =
+          device.role == bridge::kRoleUplink ? find_link(classifier.links, ifindex) : nullptr;
+      if (link != nullptr) {
+        bridge::turn_off_gro_lists(classifier.links, *link);
+      }
+    }
+  });
   record_failure("attach the ifb devices", [&] { attach_shapers(steering, classifier.links); });
   if (!classifier.has_movable_entries && steering.get_owner() == bridge::kOwnerDaemon) {
     record_failure("change the forwarding entries", [&] {
@@ -611,6 +621,9 @@ void AdoptedPorts::add_counters(CounterMap& counters) const {
         std::atomic_ref(classifier_->steering.get_state().drop_counts[counter]).load();
   }
   counters["drop_kernel_decapsulated"] += classifier_->steering.get_kernel_frame_count();
+  if (const bridge::Link* segmenter = find_link(classifier_->links, bridge::kSegmenterInputName)) {
+    counters["drop_segmenter"] += segmenter->transmit_drop_count;
+  }
 }
 
 }  // namespace overlay::daemon

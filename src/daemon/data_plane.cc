@@ -181,6 +181,8 @@ bool DataPlane::check_devices() {
     start_forwarding();
   } else if (!uplink_health.error.empty()) {
     error = "the uplink is down: " + uplink_health.error;
+  } else if (error.empty()) {
+    error = uplink_health.partial_error;
   }
   if (!error.empty() && error != device_error_) {
     spdlog::error("{}", error);

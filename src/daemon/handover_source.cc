@@ -355,6 +355,7 @@ void HandoverSource::export_engines(admin::FrozenState& state, DescriptorList& d
   std::vector<common::FileDescriptor> files(config_.uplink.worker_count);
   host_.data_plane->pause_forwarding([&](Worker& worker) {
     std::string engine_state = worker.get_engine().export_state();
+    worker.get_uplink().prepare_sender_change();
     if (engine_state.size() > kMaxInlineStateSize) {
       files[worker.get_index()] = write_memory_file(engine_state);
     } else {

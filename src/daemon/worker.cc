@@ -449,6 +449,7 @@ bool Worker::advance_flush(Flush& flush) {
   flush.are_ports_read |=
       !has_waiting_frames && std::ranges::none_of(polled_ports_, &PortSlot::flush_polls_left);
   if (flush.are_ports_read && !uplink_->is_congested()) {
+    uplink_->prepare_sender_change();
     std::erase_if(request.peers, [&](wire::Ipv4Address peer) {
       if (!flush.sent_times.contains(peer) && engine_.has_held_frames(peer)) {
         return false;

@@ -30,6 +30,12 @@ void EchoHandler::send_request(wire::Ipv4Address peer, wire::Format format, uint
 
 void EchoHandler::on_message(Peer& /*peer*/, const InboundPacket& packet,
                              const wire::ControlMessage& message) {
+  // An echo must fail where NAT translates the source port, because leases and markers do.
+  const uint8_t lane = message.type == kEchoRequest ? message.lane : message.reply_lane;
+  if (!wire::is_lane_port(packet.source_port) || packet.source_port % wire::kLaneCount != lane) {
+    ++context_.counters[kDropControlInvalid];
+    return;
+  }
   if (message.type == kEchoRequest) {
     wire::ControlMessage reply = message;
     reply.type = kEchoReply;

@@ -72,6 +72,8 @@ struct DeviceHealth {
   /// The kernel's device is gone, and another can replace it now. Create such a port again. For an
   /// uplink, stop those of all workers, call reopen_device() on each, and start them.
   bool needs_reopen = false;
+  /// Why it drops a part of the traffic.
+  std::string partial_error;
 };
 
 class Device {
@@ -118,6 +120,8 @@ class Uplink : public Device, public datapath::Uplink {
  public:
   /// See DeviceHealth::needs_reopen.
   virtual void reopen_device() {}
+  /// Call before another process, or the kernel's VXLAN device, continues this uplink's flows.
+  virtual void prepare_sender_change() {}
   /// The socket that receives the kernel's tunnel format, or -1. Any thread may call it.
   virtual int get_vxlan_socket() const { return -1; }
 };

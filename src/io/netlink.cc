@@ -5,6 +5,8 @@
 
 #include <stdexcept>
 
+#include "common/system_error.h"
+
 namespace overlay::io {
 
 void check_netlink_result(int result, std::string_view operation) {
@@ -17,6 +19,25 @@ NetlinkSocket open_netlink_socket(int protocol) {
   NetlinkSocket socket(::nl_socket_alloc(), ::nl_socket_free);
   check_netlink_result(::nl_connect(socket.get(), protocol), "create netlink socket");
   return socket;
+}
+
+common::FileDescriptor subscribe_netlink(int protocol, uint32_t groups) {
+  common::FileDescriptor socket = common::check_descriptor(
+      ::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol),
+      "create netlink socket");
+  const sockaddr_nl address = {.nl_family = AF_NETLINK, .nl_groups = groups};
+  common::check_system_call(
+      ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+      "subscribe to netlink notifications");
+  return socket;
+}
+
+bool discard_notifications(int socket) {
+  bool has_notification = false;
+  while (::recv(socket, nullptr, 0, 0) >= 0 || errno == ENOBUFS) {
+    has_notification = true;
+  }
+  return has_notification;
 }
 
 int receive_messages(nl_sock* socket, std::function<void(nlmsghdr*)> handle_message) {

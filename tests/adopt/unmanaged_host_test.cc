@@ -310,7 +310,8 @@ TEST_F(UnmanagedHostTest, TakeOverAcceptsTosInheritIfTheDaemonHasDscpClasses) {
 TEST(VxlanSettingsTest, UnknownAttributeIsAcceptedOnlyWithValueZero) {
   EXPECT_THAT(list_unsupported_settings({{{900, std::string(4, '\0')}}}), IsEmpty());
   EXPECT_THAT(list_unsupported_settings({{{900, "\1"}, {901, ""}}}),
-              ElementsAre(HasSubstr("attribute 900"), HasSubstr("attribute 901")));
+              ElementsAre(::testing::Field(&UnsupportedSetting::name, HasSubstr("attribute 900")),
+                          ::testing::Field(&UnsupportedSetting::name, HasSubstr("attribute 901"))));
 }
 
 TEST_F(UnmanagedHostTest, TakeOverNamesWhatElseItWouldNotPreserve) {

@@ -65,18 +65,38 @@ class UdpUplinkTest : public ::testing::Test {
     expect_all_in_order();
   }
 
-  void send_numbered_packet(uint8_t lane = 0) {
+  void send_numbered_packet(uint8_t lane = 0, bool is_unleased = false) {
     sent_.push_back({make_frame(500, sent_.size()), kHost,
                      static_cast<uint16_t>(wire::kFirstLanePort + lane), wire::kVxlan, 1});
-    EXPECT_EQ(
-        send_packet(*host_[0], make_outbound(sent_.back().payload, kPeer, wire::kVxlan, lane, 1)),
-        0);
+    auto packet = make_outbound(sent_.back().payload, kPeer, wire::kVxlan, lane, 1);
+    packet.is_unleased = is_unleased;
+    EXPECT_EQ(send_packet(*host_[0], packet), 0);
+  }
+
+  void set_arp_replies(bool is_enabled) {
+    peer_namespace_.run_shell(
+        fmt::format("echo {} >/proc/sys/net/ipv4/conf/wire/arp_ignore", is_enabled ? 0 : 8));
+  }
+
+  /// Deletes the host's neighbor entry, and keeps it from being resolved again.
+  void interrupt_arp() {
+    set_arp_replies(false);
+    peer_namespace_.run_shell("ip neighbor flush dev wire");
+    host_namespace_.run_shell("ip neighbor flush dev wire");
+    poller_.dispatch_events({});
+  }
+
+  void dispatch_events_for(std::chrono::milliseconds duration) {
+    const auto deadline = std::chrono::steady_clock::now() + duration;
+    wait_until(poller_, [&] { return std::chrono::steady_clock::now() > deadline; });
   }
 
   void expect_all_in_order() {
     EXPECT_TRUE(wait_until(poller_, [&] {
       receive_batch(*host_[0], received_);
       receive_batch(*peer_[0], received_);
+      // Those are the probes of NeighborHold.
+      std::erase_if(received_, [](const ReceivedPacket& packet) { return packet.payload.empty(); });
       return received_.size() >= sent_.size();
     }));
     std::string jumps;
@@ -195,6 +215,54 @@ TEST_F(UdpUplinkTest, NextHopSurvivesAPartition) {
       "ip neighbor change 10.0.0.1 dev wire nud stale");
   expect_delivery_after_partition("ip address delete 10.0.0.1/16 dev wire",
                                   "ip address add 10.0.0.1/16 dev wire");
+}
+
+TEST_F(UdpUplinkTest, OnlyUnleasedPacketsSurviveAnArpReplyThatTakesSeconds) {
+  start_host();
+  send_numbered_packet(0, /*is_unleased=*/true);
+  expect_all_in_order();
+  interrupt_arp();
+  send_numbered_packet(0, /*is_unleased=*/true);
+  const Buffer expired = make_frame(100);
+  send_packet(*host_[0], make_outbound(expired, kPeer));
+  dispatch_events_for(1500ms);
+  send_numbered_packet(0, /*is_unleased=*/true);
+  send_numbered_packet();
+  set_arp_replies(true);
+  expect_all_in_order();
+  EXPECT_EQ(get_counter(*host_[0], "drop_unresolved_neighbor"), 1);
+}
+
+TEST_F(UdpUplinkTest, HandoverGivesThePacketsThatWaitForArpToTheKernel) {
+  start_host();
+  interrupt_arp();
+  send_numbered_packet(0, /*is_unleased=*/true);
+  hand_over(host_, config_, poller_);
+  send_numbered_packet(0, /*is_unleased=*/true);
+  set_arp_replies(true);
+  expect_all_in_order();
+}
+
+TEST_F(UdpUplinkTest, OnlyLeasedPacketsHaveDfInOneBatchAndAfterAHandover) {
+  peer_namespace_.enter();
+  const common::FileDescriptor capture(::socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK, IPPROTO_UDP));
+  start_host();
+  const Buffer frame = make_frame(100);
+  std::vector batch(4, make_outbound(frame, kPeer));
+  batch[1].is_unleased = batch[3].is_unleased = true;
+  EXPECT_EQ(host_[0]->send(batch), 0);
+  hand_over(host_, config_, poller_);
+  EXPECT_EQ(send_packet(*host_[0], batch[0]), 0);
+  std::vector<bool> df_flags;
+  wait_until(poller_, [&] {
+    std::array<uint8_t, 2048> packet{};
+    if (::recv(capture.get(), packet.data(), packet.size(), 0) ==
+        ssize_t{wire::kOuterHeaderSize} + std::ssize(frame)) {
+      df_flags.push_back((wire::load_big_endian<uint16_t>(&packet[6]) & wire::kDontFragment) != 0);
+    }
+    return df_flags.size() == 5;
+  });
+  EXPECT_THAT(df_flags, ::testing::ElementsAre(true, false, true, false, true));
 }
 
 TEST_F(UdpUplinkTest, NextHopSurvivesALossOfCarrier) {

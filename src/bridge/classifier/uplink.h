@@ -67,7 +67,7 @@ inline int send_to_daemon(__sk_buff* skb, State& state, uint32_t udp_offset, con
   if (previous == nullptr) {
     return kContinue;
   }
-  if (const SteeringOwner owner = get_sending_owner(ip, tunnel);
+  if (const SteeringOwner owner = get_sending_owner(tunnel);
       owner != *previous && !is_control_message(tunnel)) {
     // The count is first, so that a CPU that sees the new owner also sees the new epoch.
     __sync_fetch_and_add(&state.peer_change_count, 1);

@@ -10,6 +10,7 @@
 #include "common/address.h"
 #include "common/file.h"
 #include "common/system_error.h"
+#include "io/netlink.h"
 #include "io/sending_interfaces.h"
 
 namespace overlay::io::udp {
@@ -91,24 +92,13 @@ KernelSettings::KernelSettings(wire::Ipv4Address address) : address_(address) {
   if (address >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) {
     return;
   }
-  monitor_ = common::check_descriptor(
-      ::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE),
-      "create netlink socket");
-  const sockaddr_nl groups = {.nl_family = AF_NETLINK,
-                              .nl_groups = RTMGRP_IPV4_IFADDR | RTMGRP_LINK};
-  common::check_system_call(
-      ::bind(monitor_.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof(groups)),
-      "subscribe to address and link changes");
+  monitor_ = subscribe_netlink(NETLINK_ROUTE, RTMGRP_IPV4_IFADDR | RTMGRP_LINK);
   turn_off_setting("/proc/sys/net/core/txq_reselection_ms");
   apply_settings();
 }
 
 const std::string& KernelSettings::refresh_settings() {
-  bool has_changed = false;
-  while (monitor_ && (::recv(monitor_.get(), nullptr, 0, 0) >= 0 || errno == ENOBUFS)) {
-    has_changed = true;
-  }
-  if (has_changed) {
+  if (monitor_ && discard_notifications(monitor_.get())) {
     apply_settings();
   }
   return error_;

@@ -12,7 +12,7 @@
 namespace overlay::io::udp {
 
 struct LaneSocket {
-  /// Sends with DF, regardless of the kernel's path MTU cache.
+  /// Ignores the kernel's path MTU cache. It sets DF unless Sender has changed that.
   common::FileDescriptor sender;
   /// Queues ICMP errors and discards datagrams. Invalid if another program's socket has the port.
   common::FileDescriptor error_receiver;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/copy.h"
+#include "io/socket_option.h"
 #include "io/udp/socket.h"
 #include "wire/headers.h"
 
@@ -38,6 +39,23 @@ size_t send_messages(int socket, std::span<mmsghdr> messages) {
   return std::max(::sendmmsg(socket, messages.data(), messages.size(), 0), 0);
 }
 
+/// DF is an option of the socket, so each change of it costs two system calls. This moves the runs
+/// of one lane and destination that begin with an unleased packet behind all others.
+void group_by_fragmentation(std::span<const OutboundPacket*> sorted) {
+  std::array<const OutboundPacket*, Sender::kMaxPacketCount> unleased;
+  size_t unleased_count = 0;
+  size_t leased_count = 0;
+  const OutboundPacket* first = nullptr;
+  for (const OutboundPacket* packet : sorted) {
+    if (first == nullptr || packet->lane != first->lane ||
+        packet->destination != first->destination) {
+      first = packet;
+    }
+    (first->is_unleased ? unleased[unleased_count++] : sorted[leased_count++]) = packet;
+  }
+  std::copy_n(unleased.begin(), unleased_count, sorted.begin() + leased_count);
+}
+
 }  // namespace
 
 size_t Sender::send(std::span<const OutboundPacket> packets) {
@@ -54,9 +72,10 @@ size_t Sender::send(std::span<const OutboundPacket> packets) {
       return std::tie(first->lane, first->destination, first) <
              std::tie(second->lane, second->destination, second);
     });
+    group_by_fragmentation(sorted);
     for (auto begin = sorted.begin(); begin != sorted.end();) {
       const auto end = std::find_if(begin, sorted.end(), [&](const OutboundPacket* packet) {
-        return packet->lane != (*begin)->lane;
+        return packet->lane != (*begin)->lane || packet->is_unleased != (*begin)->is_unleased;
       });
       drop_count += send_lane({begin, end});
       begin = end;
@@ -65,12 +84,27 @@ size_t Sender::send(std::span<const OutboundPacket> packets) {
   return drop_count;
 }
 
+void Sender::restore_sockets() {
+  for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
+    set_fragmentable(lane, false);
+  }
+}
+
+void Sender::set_fragmentable(uint8_t lane, bool is_fragmentable) {
+  if (fragmentable_lanes_[lane] != is_fragmentable) {
+    set_socket_option(sockets_[lane].sender.get(), IPPROTO_IP, IP_MTU_DISCOVER,
+                      is_fragmentable ? IP_PMTUDISC_OMIT : IP_PMTUDISC_PROBE);
+    fragmentable_lanes_[lane] = is_fragmentable;
+  }
+}
+
 size_t Sender::send_lane(Packets packets) {
   const LaneSocket& lane = sockets_[packets[0]->lane];
   if (lane.is_raw()) [[unlikely]] {
     return std::ranges::count_if(
         packets, [&](const OutboundPacket* packet) { return !send_raw(lane, *packet); });
   }
+  set_fragmentable(packets[0]->lane, packets[0]->is_unleased);
   const int socket = lane.sender.get();
   size_t message_count = 0;
   for (size_t offset = 0; offset < packets.size(); ++message_count) {
@@ -147,10 +181,12 @@ size_t Sender::send_separately(int socket, Packets packets) {
 
 bool Sender::send_raw(const LaneSocket& lane, const OutboundPacket& packet) const {
   std::vector<uint8_t> bytes(wire::kOuterHeaderSize + get_payload_size(packet));
-  wire::write_ipv4_header(bytes.data(), {.source = address_,
-                                         .destination = packet.destination,
-                                         .total_size = static_cast<uint16_t>(bytes.size()),
-                                         .traffic_class = packet.traffic_class});
+  wire::write_ipv4_header(
+      bytes.data(), {.source = address_,
+                     .destination = packet.destination,
+                     .total_size = static_cast<uint16_t>(bytes.size()),
+                     .traffic_class = packet.traffic_class,
+                     .fragment_field = packet.is_unleased ? uint16_t{0} : wire::kDontFragment});
   const wire::MutableBytes datagram = std::span(bytes).subspan(wire::kIpv4HeaderSize);
   uint8_t* payload =
       wire::write_udp_header(datagram.data(), lane.port, wire::kFormatInfo[packet.format].udp_port,

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <bitset>
 
 #include "datapath/uplink.h"
 #include "io/udp/lane_socket.h"
@@ -13,17 +14,22 @@ namespace overlay::io::udp {
 using LaneSockets = std::array<LaneSocket, wire::kLaneCount>;
 
 /// Sends a batch with one sendmmsg() per lane, and one message per run of packets that the kernel
-/// can segment.
+/// can segment. A frame for an unmanaged host has no DF, like the kernel's, because no probe
+/// measures its path.
 class Sender {
  public:
+  /// A larger batch is sent in parts.
+  static constexpr size_t kMaxPacketCount = 128;
+
   Sender(wire::Ipv4Address address, const LaneSockets& sockets, bool segmentation_offload)
       : address_(address), sockets_(sockets), segmentation_offload_(segmentation_offload) {}
 
   /// Returns the number of packets that were dropped.
   size_t send(std::span<const datapath::OutboundPacket> packets);
+  /// Makes all sockets set DF again, as another process expects.
+  void restore_sockets();
 
  private:
-  static constexpr size_t kMaxPacketCount = 128;
   using Packets = std::span<const datapath::OutboundPacket* const>;
 
   struct Slot {
@@ -33,6 +39,7 @@ class Sender {
   };
 
   size_t send_lane(Packets packets);
+  void set_fragmentable(uint8_t lane, bool is_fragmentable);
   size_t count_segments(Packets packets) const;
   static mmsghdr build_message(Packets packets, Slot& slot, iovec* vectors);
   /// Sends a run that the kernel has refused as a whole.
@@ -43,6 +50,8 @@ class Sender {
   wire::Ipv4Address address_;
   const LaneSockets& sockets_;
   bool segmentation_offload_;
+  /// The lanes whose socket does not set DF.
+  std::bitset<wire::kLaneCount> fragmentable_lanes_;
   std::array<Slot, kMaxPacketCount> slots_;
   std::array<mmsghdr, kMaxPacketCount> messages_;
   std::array<iovec, 2 * kMaxPacketCount> vectors_;

@@ -9,7 +9,9 @@
 #include "io/error_list.h"
 #include "io/export.h"
 #include "io/input_watch.h"
+#include "io/udp/ipsec_guard.h"
 #include "io/udp/kernel_settings.h"
+#include "io/udp/neighbor_hold.h"
 #include "io/udp/receiver.h"
 #include "io/udp/sender.h"
 #include "io/udp/socket.h"
@@ -39,6 +41,9 @@ class UdpUplink final : public Uplink {
   void stop() override {
     receive_watch_.clear();
     error_watches_.clear();
+    ipsec_guard_.stop();
+    neighbor_hold_.stop();
+    prepare_sender_change();
   }
   bool enable_notifications() override;
   void disable_notifications() override { receive_watch_.disarm(); }
@@ -46,7 +51,14 @@ class UdpUplink final : public Uplink {
   std::string export_position() const override;
   void import_position(const std::string& position) override;
   std::vector<DeviceCounter> get_counters() const override;
-  DeviceHealth check_health() override { return {settings_ ? settings_->refresh_settings() : ""}; }
+  DeviceHealth check_health() override {
+    return {.error = settings_ ? settings_->refresh_settings() : "",
+            .partial_error = ipsec_guard_.get_error()};
+  }
+  void prepare_sender_change() override {
+    neighbor_hold_.release_queues();
+    sender_.restore_sockets();
+  }
   int get_vxlan_socket() const override;
 
   size_t receive(std::span<datapath::InboundPacket> packets) override;
@@ -67,6 +79,8 @@ class UdpUplink final : public Uplink {
   std::optional<KernelSettings> settings_;
   LaneSockets lane_sockets_;
   Sender sender_;
+  NeighborHold neighbor_hold_;
+  IpsecGuard ipsec_guard_;
   /// By format. Null for a format that is not in the build.
   std::array<std::unique_ptr<Receiver>, wire::kFormatCount> receivers_;
   size_t next_format_ = 0;
@@ -82,7 +96,9 @@ class UdpUplink final : public Uplink {
 UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportReader* reader)
     : identity_(make_identity(config)),
       sender_(config.address, lane_sockets_,
-              std::get<UdpUplinkConfig>(config.device).segmentation_offload) {
+              std::get<UdpUplinkConfig>(config.device).segmentation_offload),
+      neighbor_hold_(config.address, sender_),
+      ipsec_guard_(config.address, lane_sockets_) {
   const state::UdpUplink& state =
       reader != nullptr ? reader->get_state().udp_uplink() : state::UdpUplink::default_instance();
   if (reader != nullptr) {
@@ -157,6 +173,8 @@ void UdpUplink::open_lanes(wire::Ipv4Address address, uint32_t worker_index, Exp
 
 void UdpUplink::start(Poller& poller, DeviceCallbacks callbacks) {
   callbacks_ = std::move(callbacks);
+  neighbor_hold_.start(poller);
+  ipsec_guard_.start(poller);
   for (const auto& receiver : receivers_) {
     if (receiver) {
       receiver->start_filter();
@@ -233,9 +251,16 @@ void UdpUplink::release() {
 }
 
 size_t UdpUplink::send(std::span<const datapath::OutboundPacket> packets) {
-  const size_t drop_count = receive_watch_.is_empty() ? packets.size() : sender_.send(packets);
-  send_drop_count_ += drop_count;
-  return drop_count;
+  if (receive_watch_.is_empty()) {
+    send_drop_count_ += packets.size();
+    return packets.size();
+  }
+  const std::span allowed_packets = ipsec_guard_.filter_packets(packets);
+  const uint64_t hold_drop_count = neighbor_hold_.get_drop_count();
+  const size_t refused_count = neighbor_hold_.send(allowed_packets);
+  send_drop_count_ += refused_count;
+  return packets.size() - allowed_packets.size() + neighbor_hold_.get_drop_count() -
+         hold_drop_count + refused_count;
 }
 
 uint64_t UdpUplink::mark_backlog() {
@@ -317,7 +342,9 @@ std::vector<DeviceCounter> UdpUplink::get_counters() const {
   }
   return {{"drop_send_failed", send_drop_count_},
           {"drop_receive_socket", get_overflow_count()},
-          {"frames_over_share", over_share_count}};
+          {"frames_over_share", over_share_count},
+          {"drop_unresolved_neighbor", neighbor_hold_.get_drop_count()},
+          {"drop_unprotected", ipsec_guard_.get_drop_count()}};
 }
 
 }  // namespace

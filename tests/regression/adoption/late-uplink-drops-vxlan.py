@@ -6,39 +6,10 @@ numbered frames, and a TCP stream whose packets reach h1 unsegmented. With --con
 stay.
 """
 
-import os
-import socket
-import threading
-
-from adoption_fleet import (LinuxGuest, count_delivered, enter_namespace, run_scenario,
-                            wait_for_delivery)
+from adoption_fleet import LinuxGuest, count_delivered, run_scenario, wait_for_delivery
+from guest_stream import transfer_stream
 
 FRAME_COUNT = 20
-STREAM_SIZE = 4 << 20
-TIMEOUT_S = 20
-
-
-def transfer_stream(sender, receiver):
-    """Returns whether STREAM_SIZE random bytes arrive unchanged within TIMEOUT_S."""
-    data, received = os.urandom(STREAM_SIZE), bytearray()
-    with enter_namespace(receiver.name):
-        listener = socket.create_server((receiver.ipv4, 0))
-    with enter_namespace(sender.name):
-        try:
-            client = socket.create_connection(listener.getsockname(), TIMEOUT_S)
-        except OSError:
-            return False
-    connection = listener.accept()[0]
-
-    def receive_data():
-        while len(received) < STREAM_SIZE:
-            received.extend(connection.recv(1 << 16))
-
-    thread = threading.Thread(target=receive_data, daemon=True)
-    thread.start()
-    threading.Thread(target=client.sendall, args=(data,), daemon=True).start()
-    thread.join(TIMEOUT_S)
-    return received == data
 
 
 def check_late_uplink(fleet, is_control):

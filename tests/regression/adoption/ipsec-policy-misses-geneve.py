@@ -1,0 +1,93 @@
+#!/usr/bin/env python3
+"""Tenant frames must not leave in clear text while an IPsec policy protects UDP port 4789.
+
+Both hosts have ESP in transport mode for that port, and another program has the first source port
+of h1's lanes. They are adopted by force and assigned the stage switched. Later they get a policy
+for Geneve too. It needs the esp4 module, so it runs on Debian's kernel under QEMU. With --control,
+both policies exist from the start, and the source port is free.
+"""
+
+import socket
+
+from adoption_fleet import (count_delivered, enter_namespace, poll_until, run_scenario,
+                            wait_for_delivery)
+from debian_kernel import run_on_debian_kernel
+
+KERNEL_MODULES = ("xfrm_user", "esp4", "authenc", "echainiv")
+ALGORITHMS = f"enc 'ecb(cipher_null)' '' auth 'hmac(sha256)' 0x{'11' * 32}"
+SO_RCVBUFFORCE = 33
+FIRST_LANE_PORT = 61440
+FRAME_COUNT = 20
+
+
+def list_directions(fleet):
+    first, second = fleet.hosts
+    return [(first, second), (second, first)]
+
+
+def add_states(fleet):
+    for spi, (source, destination) in enumerate(list_directions(fleet), 0x101):
+        for host in fleet.hosts:
+            host.run_shell(f"ip xfrm state add src {source.address} dst {destination.address} "
+                           f"proto esp spi {spi} mode transport {ALGORITHMS}")
+
+
+def add_policies(fleet, port):
+    for direction, index in (("in", 1), ("out", 0)):
+        for pair in list_directions(fleet):
+            pair[index].run_shell(
+                f"ip xfrm policy add src {pair[0].address} dst {pair[1].address} proto udp "
+                f"dport {port} dir {direction} tmpl proto esp mode transport")
+
+
+def count_clear_packets(capture):
+    """Returns the number of UDP packets for a tunnel port, with control messages."""
+    count = 0
+    while True:
+        try:
+            packet = capture.recv(2048)
+        except BlockingIOError:
+            return count
+        count += (packet[12:14] == b"\x08\x00" and packet[23] == socket.IPPROTO_UDP
+                  and int.from_bytes(packet[36:38], "big") in (4789, 6081))
+
+
+def check_clear_text(fleet, is_control):
+    sender, receiver = fleet.create_guests(1, 2)
+    fleet.apply_guests(sender, receiver)
+    add_states(fleet)
+    add_policies(fleet, 4789)
+    with enter_namespace(sender.host.name):
+        port_holder = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    if is_control:
+        add_policies(fleet, 6081)
+    else:
+        port_holder.bind(("", FIRST_LANE_PORT))
+    capture = socket.socket(socket.AF_PACKET, socket.SOCK_RAW | socket.SOCK_NONBLOCK)
+    capture.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
+    capture.bind(("to-h1", 3))
+    wait_for_delivery(sender, receiver)
+    refusals = []
+    for host in fleet.hosts:
+        host.start_daemon()
+        refusals.append("IPsec" in host.run_adopt("take-over", "--clsact", check=False).stderr)
+        host.run_adopt("take-over", "--clsact", "--force")
+    fleet.run_overlayctl("stage", "switched", "--all")
+    is_reported = is_control or poll_until(
+        lambda: "IPsec policy" in sender.host.get_status()["error"], 30)
+    frame_counts = [count_delivered(sender, receiver, FRAME_COUNT)]
+    if not is_control:
+        add_policies(fleet, 6081)
+    uses_geneve = poll_until(lambda: count_delivered(sender, receiver, 1) == 1
+                             and sender.host.get_status()["counters"]["sent_geneve"] > 0, 60)
+    frame_counts.append(count_delivered(sender, receiver, FRAME_COUNT))
+    clear_count = count_clear_packets(capture)
+    is_correct = all(refusals) and is_reported and uses_geneve and frame_counts == [FRAME_COUNT] * 2
+    return clear_count > 0 or not is_correct, (
+        f"{clear_count} packets were in clear text; take-over refused: {refusals}; the host "
+        f"reported the policy: {is_reported}; {frame_counts} of {FRAME_COUNT} frames arrived "
+        f"without and with a policy for Geneve; Geneve is in use: {uses_geneve}")
+
+
+run_on_debian_kernel(*KERNEL_MODULES)
+run_scenario(check_clear_text)
