@@ -77,27 +77,20 @@ void save_queue(const ReceiveQueue& queue, state::LocalVm& saved) {
 
 void restore_queue(const state::LocalVm& saved, ReceiveQueue& queue) {
   ReceiveQueue::Frames frames;
-  auto unattached_event = saved.waiting_too_big_events().rbegin();
-  for (int index = saved.backlog_size() - 1; index >= 0; --index) {
-    const state::HeldFrame& saved_frame = saved.backlog(index);
+  for (const state::HeldFrame& saved_frame : saved.backlog()) {
     const std::string& data = saved_frame.data();
     check_state(data.size() >= wire::kEthernetHeaderSize && data.size() <= wire::kMaxFrameSize,
                 "queued frame");
-    ReceiveQueue::Frame& frame = frames.emplace_front(ReceiveQueue::Frame{
+    ReceiveQueue::Frame& frame = frames.emplace_back(ReceiveQueue::Frame{
         protocol::read_time(saved_frame.enqueued_at()), {data.begin(), data.end()}});
     frame.sender = saved_frame.sender_mac();
     if (saved_frame.has_too_big_event()) {
       frame.too_big_event = restore_event(saved_frame.too_big_event());
-    } else if (unattached_event != saved.waiting_too_big_events().rend() &&
-               wire::is_too_big_reply(frame.bytes)) {
-      frame.too_big_event = restore_event(*unattached_event++);
     }
   }
   if (saved.has_copied_count()) {
     check_state(saved.copied_count() <= queue.get_frame_count(), "count of copied frames");
     queue.update_copy(saved.copied_count(), std::move(frames));
-  } else if (!frames.empty()) {
-    queue.merge_frames(std::move(frames));
   }
 }
 

@@ -128,23 +128,6 @@ void ReceiveQueue::update_copy(size_t kept_count, Frames frames) {
   frame_count_ = frames_.size();
 }
 
-void ReceiveQueue::merge_frames(Frames frames) {
-  const std::lock_guard removal_lock(removal_mutex_);
-  const std::lock_guard lock(mutex_);
-  Frames merged;
-  for (Frame& frame : frames) {
-    while (!frames_.empty() && frames_.front().enqueued_at <= frame.enqueued_at) {
-      merged.push_back(std::move(frames_.front()));
-      frames_.pop_front();
-    }
-    memory_size_ += frame.get_memory_size();
-    merged.push_back(std::move(frame));
-  }
-  std::ranges::move(frames_, std::back_inserter(merged));
-  frames_ = std::move(merged);
-  frame_count_ = frames_.size();
-}
-
 std::shared_ptr<ReceiveQueue> ReceiveQueues::get_or_create(VmKey vm) {
   const std::lock_guard lock(mutex_);
   std::erase_if(queues_, [](const auto& entry) { return entry.second.expired(); });

@@ -85,8 +85,6 @@ class ReceiveQueue {
   void forget_copy();
   /// For the new process: keeps the newest `kept_count` frames, and appends `frames`.
   void update_copy(size_t kept_count, Frames frames);
-  /// Merges by time, because each worker of release 0.2.0 has its own queue.
-  void merge_frames(Frames frames);
 
   /// The guest accepts no more. Otherwise the frames wait for a worker's time, and that worker's
   /// DeliveryScheduler bounds them.

@@ -208,7 +208,7 @@ def test_peer_with_newer_tables_accepts_a_host_that_missed_nothing(fleet, worker
 
 def test_live_host_stops_when_a_witness_that_confirmed_it_becomes_current(fleet):
     first, second, _ = start_on_outdated_confirmation(fleet)
-    # From its second attempt on, the first host also asks in the format of release 0.2.0.
+    # The first host repeats its request meanwhile.
     time.sleep(0.5)
     second.process.kill()
     second.state_path.write_bytes(second.current_disk)
