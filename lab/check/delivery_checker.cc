@@ -56,6 +56,16 @@ void check_tags(const Run& run, const MtuModel& mtu_model, const Channel& channe
     const Interval handling = {run.evidence.get_due_time(channel, sequence),
                                run.evidence.get_arrival_time(channel, track, sequence).end};
     HostList hosts = run.history.find_hosts(channel.source_vm, handling);
+    // The frame of a kernel has no tags, and its relay must not make it larger.
+    if (std::ranges::count(hosts, track.source_host) == 0 &&
+        std::ranges::all_of(
+            hosts, [&](uint32_t host) { return run.history.may_be_unmanaged(host, handling); }) &&
+        !hosts.empty()) {
+      if (!track.tags.empty()) {
+        wrong.insert(sequence);
+      }
+      return;
+    }
     hosts.push_back(track.source_host);
     if (std::ranges::none_of(
             run.history.find_tags(channel.source_vm, hosts, handling), [&](const Tags* tags) {

@@ -148,7 +148,7 @@ class Adoption {
     if (was_adopted) {
       remove_unlisted_entries();
     }
-    synchronize_entries(netlink_, view_, /*removes_foreign_entries=*/was_adopted);
+    synchronize_entries(netlink_, view_, /*is_forced=*/was_adopted);
     // An overlayd that started before the record was removed has installed a new classifier.
     if (is_daemon_owner()) {
       throw std::runtime_error("overlayd has started meanwhile and has the traffic; retry");
@@ -259,8 +259,9 @@ class Adoption {
         }
       }
     }
-    std::vector<FdbChange> changes = plan_fdb_changes(view_, read_usable_networks(netlink_, links_))
-                                         .list_changes(/*removes_foreign_entries=*/true);
+    std::vector<FdbChange> changes =
+        plan_fdb_changes(view_, read_usable_networks(netlink_, links_), /*is_forced=*/true)
+            .list_changes(/*removes_foreign_entries=*/true);
     std::erase_if(changes, [&](const FdbChange& change) {
       return change.action == FdbChange::Action::kRemove &&
              !bridge::find_link(links_, change.entry.ifindex)->vxlan;

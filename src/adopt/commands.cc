@@ -1,21 +1,22 @@
 #include "adopt/commands.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
 
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "adopt/agent.h"
 #include "adopt/daemon_client.h"
-#include "adopt/fdb_sync.h"
 #include "adopt/import.h"
 #include "adopt/libvirt_hook.h"
 #include "adopt/preconditions.h"
-#include "adopt/underlay_check.h"
-#include "bridge/tunnel_settings.h"
 #include "common/address.h"
 #include "common/file.h"
 #include "common/toml_reader.h"
+#include "controller/identity.h"
 #include "inventory/inventory_file.h"
 
 namespace overlay::adopt {
@@ -43,80 +44,46 @@ ImportOptions parse_import_options(const Arguments& arguments) {
   return options;
 }
 
-void warn_of_foreign_entries(const FdbPlan& plan) {
-  std::set<uint32_t> addresses;
-  for (const FdbChange& removal : plan.foreign_removals) {
-    addresses.insert(removal.entry.remote_address.value_or(0));
-  }
-  for (const uint32_t address : addresses) {
-    spdlog::warn("the kernel forwards to {}, which is not a host in the inventory",
-                 common::format_ipv4(address));
-  }
+std::chrono::steady_clock::duration to_duration(double seconds) {
+  return std::chrono::duration_cast<std::chrono::steady_clock::duration>(
+      std::chrono::duration<double>(seconds));
 }
 
-/// The other networks are current when this throws.
-void check_layout(const HostView& view, std::vector<Link> links) {
-  std::erase_if(links, [&](const Link& link) {
-    return link.vxlan && !view.networks_by_vni.contains(link.vxlan->vni) &&
-           link.master_ifindex == 0;
-  });
-  if (const auto problems = bridge::list_layout_problems(links); !problems.empty()) {
-    throw std::runtime_error(fmt::format("not synchronized: {}", fmt::join(problems, "\n  ")));
-  }
+daemon::ControllerConfig make_controller_config(const ctl::ClientOptions& options) {
+  ctl::validate_endpoints(options);
+  return {options.endpoints, ctl::find_tls_files(options), std::string(controller::kServerName)};
 }
 
-/// `held` has the version of the last call's result, and gets that of this one's.
-schema::InventorySpec read_inventory(const Arguments& arguments, ctl::api::HeldInventory& held) {
+/// With --interval and a controller, it returns only once overlayd has the traffic.
+void sync_host(const Arguments& arguments, HostSync& file_sync) {
   if (!arguments.inventory_path.empty()) {
-    return inventory::parse_inventory_file(arguments.inventory_path).spec;
+    const std::optional<SyncResult> result = file_sync.apply_view(build_host_view(
+        inventory::parse_inventory_file(arguments.inventory_path).spec, arguments.host_name));
+    if (result && !result->error.empty()) {
+      throw std::runtime_error(result->error);
+    }
+    return;
   }
-  schema::InventorySpec spec = ctl::OperatorClient(arguments.client).get_newer_inventory(held);
-  held.set_host_name(arguments.host_name);
-  *held.mutable_version() = spec.version();
-  return spec;
+  // A dry run must not take the stream of the host's agent.
+  const bool is_continuous = arguments.interval_seconds && !arguments.is_dry_run;
+  Agent agent(arguments.host_name, make_controller_config(arguments.client),
+              file_sync.get_options(),
+              is_continuous ? schema::AGENT_MODE_CONTINUOUS : schema::AGENT_MODE_SINGLE_RUN);
+  if (is_continuous) {
+    agent.run_until_adopted(to_duration(arguments.interval_seconds.value_or(0)),
+                            [] { sd_notify(0, "READY=1"); });
+  } else {
+    agent.run_once(to_duration(arguments.client.timeout_seconds));
+  }
 }
 
-/// Returns false, and changes nothing, if overlayd has the traffic.
-bool sync_entries(const Arguments& arguments, ctl::api::HeldInventory& held_inventory) {
-  Netlink netlink;
-  // An adopted host need not have the credentials or the file any more.
-  if (is_daemon_owner()) {
-    return false;
-  }
-  const HostView view =
-      build_host_view(read_inventory(arguments, held_inventory), arguments.host_name);
-  const common::FileDescriptor lock = acquire_host_lock();
-  const std::vector<Link> links = netlink.list_links();
-  if (is_daemon_owner()) {
-    return false;
-  }
-  get_address_holder(links, view.address);
-  const std::vector<VxlanNetwork> networks = read_usable_networks(netlink, links);
-  const FdbPlan plan = plan_fdb_changes(view, networks);
-  const bool is_forced = arguments.adoption.is_forced;
-  if (!is_forced) {
-    warn_of_foreign_entries(plan);
-  }
-  if (arguments.is_dry_run) {
-    for (const FdbChange& change : plan.list_changes(is_forced)) {
-      print_output(format_fdb_change(change) + "\n");
-    }
-  } else {
-    set_host_macs(netlink, view, networks);
-    for (const VxlanNetwork& network : networks) {
-      if (view.networks_by_vni.contains(network.vni)) {
-        bridge::flood_multicast_to_tunnel(netlink, network);
-      }
-    }
-    if (const size_t change_count = synchronize_entries(netlink, view, is_forced)) {
-      spdlog::info("changed {} forwarding entries", change_count);
-    }
-  }
-  check_layout(view, links);
-  if (const auto problems = list_source_address_problems(view, networks); !problems.empty()) {
-    throw std::runtime_error(fmt::to_string(fmt::join(problems, "\n  ")));
-  }
-  return true;
+/// A hand-back changes devices.
+void wait_for_device_change(bridge::LinkMonitor& monitor, double timeout_seconds) {
+  constexpr auto kMinCheckInterval = std::chrono::milliseconds(100);
+  pollfd descriptor = {monitor.get_descriptor(), POLLIN, 0};
+  poll(&descriptor, 1, static_cast<int>(timeout_seconds * 1000));
+  std::this_thread::sleep_for(kMinCheckInterval);
+  monitor.consume_changes();
 }
 
 /// Peers drain their Geneve lanes with markers only while the host is managed. Toward an unmanaged
@@ -250,14 +217,20 @@ void run_import(const Arguments& arguments) {
 }
 
 void run_sync(const Arguments& arguments) {
-  ctl::api::HeldInventory held_inventory;
-  for (bool was_active = true;;) {
+  HostSync file_sync({arguments.adoption.is_forced, arguments.is_dry_run});
+  bridge::LinkMonitor link_monitor;
+  for (bool was_adopted = false;;) {
+    // An adopted host need not have the credentials or the file any more.
+    const bool is_adopted = is_daemon_owner();
+    if (is_adopted && !was_adopted) {
+      spdlog::info("overlayd forwards for {}, so sync changes nothing", arguments.host_name);
+      sd_notify(0, "READY=1");
+    }
+    was_adopted = is_adopted;
     try {
-      const bool is_active = sync_entries(arguments, held_inventory);
-      if (was_active && !is_active) {
-        spdlog::info("overlayd forwards for {}, so sync changes nothing", arguments.host_name);
+      if (!is_adopted) {
+        sync_host(arguments, file_sync);
       }
-      was_active = is_active;
     } catch (const std::runtime_error& error) {
       if (!arguments.interval_seconds) {
         throw;
@@ -267,7 +240,7 @@ void run_sync(const Arguments& arguments) {
     if (!arguments.interval_seconds) {
       return;
     }
-    std::this_thread::sleep_for(std::chrono::duration<double>(*arguments.interval_seconds));
+    wait_for_device_change(link_monitor, *arguments.interval_seconds);
   }
 }
 

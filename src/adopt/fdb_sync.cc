@@ -8,173 +8,313 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "adopt/preconditions.h"
 #include "bridge/port_identity.h"
 #include "common/address.h"
+#include "wire/inner_frame.h"
 
 namespace overlay::adopt {
 namespace {
 
-/// Returns the entries of the guests that may still run here although they are to leave. They are
-/// not sticky, so a guest's first frame from its new host moves its entry to the VXLAN device.
-std::map<uint64_t, FdbEntry> find_departing_entries(const NetworkView& view,
-                                                    const VxlanNetwork& network) {
-  std::map<uint64_t, FdbEntry> entries;
-  for (const FdbEntry& entry : network.fdb_entries) {
-    const Link* port = bridge::find_link(network.guest_ports, entry.ifindex);
-    if (port == nullptr || !port->has_carrier) {
-      continue;
-    }
-    const auto vm = view.unconfirmed_vms.find(entry.mac);
-    if (view.departing_macs.contains(entry.mac) ||
-        (vm != view.unconfirmed_vms.end() &&
-         (port->mac == bridge::get_port_address(entry.mac) || port->name == vm->second))) {
-      (entries[entry.mac] = entry).is_movable = true;
-    }
-  }
-  return entries;
-}
+using Action = FdbChange::Action;
 
-bool is_learning(const VxlanNetwork& network) {
-  return network.vxlan_device.settings.get_integer(IFLA_VXLAN_LEARNING) != 0;
-}
+bool is_multicast_group(uint32_t address) { return IN_MULTICAST(address); }
 
-/// The VXLAN device's entry for a VM on the host `address`. A learning device discards the frames
-/// that contradict a permanent entry, so it gets one that follows the VM's frames.
-FdbEntry make_vm_entry(const NetworkView& view, const VxlanNetwork& network, uint64_t mac,
-                       uint32_t address) {
-  FdbEntry entry = {network.vxlan_device.ifindex, mac, address};
-  if (!is_learning(network)) {
-    return entry;
-  }
-  entry.kind = FdbEntry::Kind::kLearned;
-  entry.is_movable = true;
-  // The kernel can learn of an arrival before the inventory has it.
-  if (const auto next = view.next_address_by_mac.find(mac);
-      next != view.next_address_by_mac.end() &&
-      std::ranges::any_of(network.fdb_entries, [&](const FdbEntry& present) {
-        return present.mac == mac && present.remote_address == next->second && present.is_movable;
-      })) {
-    entry.remote_address = next->second;
-  }
-  return entry;
-}
-
-std::vector<FdbEntry> list_expected_entries(const NetworkView& view, const VxlanNetwork& network) {
-  const int tunnel_ifindex = network.vxlan_device.ifindex;
-  const std::map<uint64_t, FdbEntry> departing_entries = find_departing_entries(view, network);
-  std::vector<FdbEntry> entries;
-  std::set<uint32_t> flood_addresses;
-  for (const auto& [mac, address] : view.remote_address_by_mac) {
-    entries.push_back(make_vm_entry(view, network, mac, address));
-    if (departing_entries.contains(mac)) {
-      entries.push_back(departing_entries.at(mac));
-    } else if (!view.departing_macs.contains(mac)) {
-      entries.push_back({tunnel_ifindex, mac});
-    }
-    if (flood_addresses.insert(address).second) {
-      entries.push_back({tunnel_ifindex, 0, address});
+/// A pair of entries marks a MAC address as written here: one in the VXLAN device, and a static one
+/// for that device in the bridge. Neither is sticky, so both follow the guest's frames.
+class NetworkPlanner {
+ public:
+  NetworkPlanner(const HostView& host, const NetworkView& view, const VxlanNetwork& network,
+                 bool is_forced)
+      : host_(host),
+        view_(view),
+        network_(network),
+        is_forced_(is_forced && view.has_all_vms),
+        tunnel_ifindex_(network.vxlan_device.ifindex),
+        is_learning_(network.vxlan_device.settings.get_integer(IFLA_VXLAN_LEARNING) != 0) {
+    for (const FdbEntry& entry : network.fdb_entries) {
+      if (!entry.remote_address) {
+        entries_[entry.mac].bridge = &entry;
+      } else if (entry.mac == 0 || wire::is_multicast(entry.mac)) {
+        flood_entries_.push_back(&entry);
+      } else {
+        entries_[entry.mac].tunnel = &entry;
+      }
     }
   }
-  // Names are reused, and a guest chooses its source address. So unless the port's own address
-  // identifies the VM, a bridge that can learn the entry does.
-  for (const auto& [ifindex, mac] : view.identify_ports(network, /*needs_strong_evidence=*/false)) {
-    const Link& port = *bridge::find_link(network.guest_ports, ifindex);
-    if (!view.departing_macs.contains(mac) &&
-        (port.mac == bridge::get_port_address(mac) ||
-         port.port_settings.get_integer(IFLA_BRPORT_LEARNING) == 0)) {
-      entries.push_back({ifindex, mac});
+
+  void add_changes(FdbPlan& plan) && {
+    const bool is_left_alone = !is_forced_ && has_routing_daemon();
+    plan.has_stale_entries |= is_left_alone && has_stale_entries();
+    for (const auto& [mac, address] : view_.remote_address_by_mac) {
+      plan_remote_vm(mac, address, entries_[mac]);
+    }
+    for (const auto& [mac, entries] : entries_) {
+      if (!view_.remote_address_by_mac.contains(mac)) {
+        plan_other_address(mac, entries);
+      }
+    }
+    plan_local_vms();
+    plan_flood_list();
+    if (!is_left_alone) {
+      std::ranges::move(plan_.changes, std::back_inserter(plan.changes));
+    }
+    if (view_.has_all_vms) {
+      std::ranges::move(plan_.flood_removals, std::back_inserter(plan.flood_removals));
+      std::ranges::move(plan_.foreign_removals, std::back_inserter(plan.foreign_removals));
     }
   }
-  return entries;
-}
 
-/// True if the VXLAN device's learned `entry` leads to no host on which a VM may use its address.
-/// Further addresses get no static entry, because a VM that does not list one may take it over.
-bool is_outdated(const HostView& host, const NetworkView& view, const FdbEntry& entry) {
-  const auto further = view.hosts_by_further_mac.find(entry.mac);
-  const bool is_further = further != view.hosts_by_further_mac.end();
-  if (!is_further && view.listed_macs.contains(entry.mac)) {
-    return !view.remote_address_by_mac.contains(entry.mac);
-  }
-  const std::set<uint32_t>& hosts = is_further ? further->second : view.gateway_hosts;
-  if (hosts.empty() || is_host_mac(host, entry.mac)) {
-    return false;
-  }
-  return entry.remote_address ? !hosts.contains(*entry.remote_address)
-                              : hosts == std::set{host.address};
-}
-
-/// True if the entry is for an address of its port's VM, and the port cannot do without it.
-bool is_needed_by_guest(const NetworkView& view, const VxlanNetwork& network,
-                        const FdbEntry& entry) {
-  if (!bridge::needs_static_entries(*bridge::find_link(network.guest_ports, entry.ifindex))) {
-    return false;
-  }
-  const uint64_t mac = view.identify_ports(network, /*needs_strong_evidence=*/false)[entry.ifindex];
-  const auto vm = std::ranges::find(view.local_vms, mac, &LocalVm::mac);
-  return vm != view.local_vms.end() && !view.departing_macs.contains(mac) &&
-         (entry.mac == mac || vm->extra_macs.contains(entry.mac));
-}
-
-void plan_network(const HostView& host, const NetworkView& view, const VxlanNetwork& network,
-                  FdbPlan& plan) {
-  const auto make_change = [&](FdbChange::Action action, const FdbEntry& entry) {
-    const Link* port = bridge::find_link(network.guest_ports, entry.ifindex);
-    return FdbChange{action, entry, port != nullptr ? port->name : network.vxlan_device.name};
+ private:
+  /// Those of one unicast address. Each may be null.
+  struct Entries {
+    const FdbEntry* tunnel = nullptr;
+    const FdbEntry* bridge = nullptr;
   };
-  std::set<FdbEntry> surplus_entries;
-  for (FdbEntry entry : network.fdb_entries) {
-    entry.is_unanswered = false;
-    surplus_entries.insert(std::move(entry));
+
+  /// As FRR, which writes `extern_learn` entries to a device that does not learn.
+  bool has_routing_daemon() const {
+    return !is_learning_ && std::ranges::any_of(entries_, [&](const auto& entry) {
+      const FdbEntry* tunnel = entry.second.tunnel;
+      return tunnel != nullptr && tunnel->is_movable && !has_tunnel_mark(entry.second);
+    });
   }
-  // The unicast MAC addresses whose entry an addition replaces, in the VXLAN device or the bridge.
-  std::set<std::pair<uint64_t, bool>> replaced_keys;
-  for (const FdbEntry& entry : list_expected_entries(view, network)) {
-    if (entry.mac != 0) {
-      replaced_keys.emplace(entry.mac, entry.remote_address.has_value());
+
+  bool has_stale_entries() const {
+    return std::ranges::any_of(view_.awaiting_macs, [&](uint64_t mac) {
+      const uint32_t address = view_.remote_address_by_mac.at(mac);
+      const auto entries = entries_.find(mac);
+      return (entries != entries_.end() && entries->second.tunnel != nullptr &&
+              entries->second.tunnel->remote_address != address) ||
+             std::ranges::none_of(flood_entries_, [&](const FdbEntry* entry) {
+               return entry->remote_address == address;
+             });
+    });
+  }
+
+  bool has_tunnel_mark(const Entries& entries) const {
+    return entries.bridge != nullptr && entries.bridge->ifindex == tunnel_ifindex_ &&
+           entries.bridge->kind == FdbEntry::Kind::kStatic;
+  }
+
+  static bool is_learned(const FdbEntry& entry) { return entry.kind == FdbEntry::Kind::kLearned; }
+  bool leads_to_managed_host(const FdbEntry& entry) const {
+    return host_.managed_addresses.contains(entry.remote_address.value_or(0));
+  }
+  bool leads_outside(const FdbEntry& entry) const {
+    return !host_.fleet_addresses.contains(entry.remote_address.value_or(0));
+  }
+  bool is_own(const Entries& entries) const {
+    return entries.tunnel != nullptr && has_tunnel_mark(entries) &&
+           (!is_learned(*entries.tunnel) || entries.tunnel->is_movable);
+  }
+
+  FdbChange make_change(Action action, const FdbEntry& entry) const {
+    const Link* port = bridge::find_link(network_.guest_ports, entry.ifindex);
+    return {action, entry, port != nullptr ? port->name : network_.vxlan_device.name};
+  }
+  void add_entry(const FdbEntry& entry) {
+    plan_.changes.push_back(make_change(Action::kAdd, entry));
+  }
+  void remove_entry(const FdbEntry& entry) {
+    plan_.changes.push_back(make_change(Action::kRemove, entry));
+  }
+  void add_bridge_entry(int ifindex, uint64_t mac) {
+    add_entry({.ifindex = ifindex, .mac = mac, .is_movable = true});
+  }
+
+  /// A learning device discards the frames that contradict a permanent entry, so it gets one that
+  /// follows the VM's frames.
+  void write_tunnel_entry(uint64_t mac, uint32_t address, const FdbEntry* present) {
+    FdbEntry entry = {tunnel_ifindex_, mac, address};
+    entry.kind = is_learning_ ? FdbEntry::Kind::kLearned : FdbEntry::Kind::kStatic;
+    entry.is_movable = is_learning_;
+    // The kernel or the cloud can learn of an arrival before the inventory has it.
+    if (const auto next = view_.next_address_by_mac.find(mac);
+        next != view_.next_address_by_mac.end() && present != nullptr &&
+        present->remote_address == next->second) {
+      entry.remote_address = next->second;
     }
-    // An entry that differs only in its outgoing device sorts next, and serves as well.
-    const auto present = surplus_entries.lower_bound(entry);
-    const auto ignore_device = [](FdbEntry other) {
-      other.destination_attributes.clear();
-      return other;
-    };
-    if (present != surplus_entries.end() && ignore_device(*present) == entry) {
-      surplus_entries.erase(present);
-      continue;
+    if (present != nullptr && present->remote_address == entry.remote_address &&
+        present->kind == entry.kind && present->is_movable == entry.is_movable &&
+        !present->has_overrides) {
+      return;
     }
     // Linux does not let `extern_learn` replace the state of an entry that was added without it.
-    for (auto other = surplus_entries.lower_bound({entry.ifindex, entry.mac, 0});
-         entry.remote_address && entry.is_movable && other != surplus_entries.end() &&
-         other->ifindex == entry.ifindex && other->mac == entry.mac;
-         ++other) {
-      if (!other->is_movable) {
-        plan.changes.push_back(make_change(FdbChange::Action::kRemove, *other));
+    if (present != nullptr && entry.is_movable && !present->is_movable) {
+      remove_entry(*present);
+    }
+    add_entry(entry);
+  }
+
+  /// Returns whether the address has an entry of this plan afterwards.
+  bool plan_tunnel_entry(uint64_t mac, uint32_t address, const Entries& entries) {
+    const FdbEntry* present = entries.tunnel;
+    const bool is_managed = host_.managed_addresses.contains(address);
+    // A managed host takes no frames for a VM that the inventory does not give it.
+    if (present != nullptr && !leads_to_managed_host(*present)) {
+      if (is_learning_ && is_learned(*present)) {
+        // Either the entry or the inventory is outdated, and a flood finds the guest in both cases.
+        if (present->is_movable && present->remote_address != address) {
+          remove_entry(*present);
+        }
+        return has_tunnel_mark(entries);
+      }
+      if (!is_forced_ && !is_own(entries) && !is_learned(*present)) {
+        return false;
       }
     }
-    plan.changes.push_back(make_change(FdbChange::Action::kAdd, entry));
-  }
-  for (const FdbEntry& entry : surplus_entries) {
-    if (replaced_keys.contains({entry.mac, entry.remote_address.has_value()})) {
-      continue;
+    if (is_learning_ && !is_managed && present == nullptr && has_tunnel_mark(entries)) {
+      return true;
     }
-    const FdbChange removal = make_change(FdbChange::Action::kRemove, entry);
-    if (entry.ifindex != network.vxlan_device.ifindex) {
-      if (!entry.is_movable && view.listed_macs.contains(entry.mac) &&
-          !is_needed_by_guest(view, network, entry)) {
-        plan.changes.push_back(removal);
+    if (is_learning_ || is_managed || is_forced_) {
+      write_tunnel_entry(mac, address, present);
+      return present == nullptr || is_learning_ || is_forced_ || is_own(entries) ||
+             view_.departed_macs.contains(mac);
+    }
+    if (present != nullptr) {
+      remove_entry(*present);
+    }
+    return false;
+  }
+
+  void plan_remote_vm(uint64_t mac, uint32_t address, const Entries& entries) {
+    const bool is_written = plan_tunnel_entry(mac, address, entries);
+    const FdbEntry* present = entries.bridge;
+    const Link* port =
+        present != nullptr ? bridge::find_link(network_.guest_ports, present->ifindex) : nullptr;
+    if (port != nullptr && port->has_carrier && !view_.departed_macs.contains(mac)) {
+      // The guest may run here. If it has left, its next frame moves the entry.
+      if (!present->is_movable) {
+        add_bridge_entry(port->ifindex, mac);
       }
-    } else if (entry.remote_address && !host.fleet_addresses.contains(*entry.remote_address)) {
-      plan.foreign_removals.push_back(removal);
-    } else if (entry.kind != FdbEntry::Kind::kLearned ||
-               (entry.remote_address && entry.is_movable && is_learning(network)) ||
-               is_outdated(host, view, entry)) {
-      plan.changes.push_back(removal);
+    } else if (is_written && !view_.departing_macs.contains(mac)) {
+      if (!has_tunnel_mark(entries) || !present->is_movable) {
+        add_bridge_entry(tunnel_ifindex_, mac);
+      }
+    } else if (present != nullptr && (is_own(entries) || !present->is_movable ||
+                                      (port != nullptr && view_.departed_macs.contains(mac)))) {
+      remove_entry(*present);
     }
   }
-}
+
+  /// True if the learned `entry` of the VXLAN device leads to no host on which a VM may use its
+  /// address. Further addresses get no static entry, because a VM that does not list one may take
+  /// it over.
+  bool is_outdated(const FdbEntry& entry) const {
+    const auto further = view_.hosts_by_further_mac.find(entry.mac);
+    const bool is_further = further != view_.hosts_by_further_mac.end();
+    if (!is_further && view_.listed_macs.contains(entry.mac)) {
+      return leads_to_managed_host(entry);
+    }
+    const std::set<uint32_t>& hosts = is_further ? further->second : view_.gateway_hosts;
+    if (hosts.empty() || is_host_mac(host_, entry.mac)) {
+      return false;
+    }
+    return entry.remote_address ? !hosts.contains(*entry.remote_address)
+                                : hosts == std::set{host_.address};
+  }
+
+  /// True if the port of `entry` is that of a VM with its address, and if that is the VM's own or
+  /// the port cannot do without the entry.
+  bool belongs_to_guest(const FdbEntry& entry) const {
+    const Link& port = *bridge::find_link(network_.guest_ports, entry.ifindex);
+    const uint64_t mac =
+        view_.identify_ports(network_, /*needs_strong_evidence=*/false)[entry.ifindex];
+    const auto vm = std::ranges::find(view_.local_vms, mac, &LocalVm::mac);
+    return vm != view_.local_vms.end() &&
+           (bridge::needs_static_entries(port)
+                ? entry.mac == mac || vm->extra_macs.contains(entry.mac)
+                : entry.mac == mac && port.mac == bridge::get_port_address(mac));
+  }
+
+  /// For the address of a local VM, a further address, or one that no VM has.
+  void plan_other_address(uint64_t mac, const Entries& entries) {
+    const bool is_pair_removed =
+        is_own(entries) && (view_.listed_macs.contains(mac) || !leads_outside(*entries.tunnel) ||
+                            (!view_.has_all_vms && !entries.bridge->is_movable));
+    if (const FdbEntry* tunnel = entries.tunnel) {
+      const bool is_written = !is_learned(*tunnel) || (tunnel->is_movable && is_learning_);
+      if (!is_pair_removed && leads_outside(*tunnel)) {
+        plan_.foreign_removals.push_back(make_change(Action::kRemove, *tunnel));
+      } else if (is_pair_removed || (is_written ? is_forced_ : is_outdated(*tunnel))) {
+        remove_entry(*tunnel);
+      }
+    }
+    const FdbEntry* entry = entries.bridge;
+    if (entry == nullptr) {
+      return;
+    }
+    if (entry->ifindex != tunnel_ifindex_) {
+      if (!entry->is_movable && view_.listed_macs.contains(mac) && !belongs_to_guest(*entry)) {
+        remove_entry(*entry);
+      }
+    } else if (is_learned(*entry)
+                   ? is_outdated(*entry)
+                   : is_pair_removed || !entry->is_movable ||
+                         (is_forced_ && !(is_learning_ && entries.tunnel != nullptr))) {
+      remove_entry(*entry);
+    }
+  }
+
+  /// Names are reused, and a guest chooses its source address. So unless the port's own address
+  /// identifies the VM, a bridge that can learn the entry does.
+  void plan_local_vms() {
+    for (const auto& [ifindex, mac] :
+         view_.identify_ports(network_, /*needs_strong_evidence=*/false)) {
+      const Link& port = *bridge::find_link(network_.guest_ports, ifindex);
+      const bool can_learn = port.port_settings.get_integer(IFLA_BRPORT_LEARNING) != 0;
+      const auto [tunnel, present] = entries_[mac];
+      // An entry for the VXLAN device shows that the guest has left.
+      const bool is_missing =
+          present == nullptr
+              ? tunnel == nullptr || !can_learn
+              : present->ifindex != ifindex && (present->ifindex != tunnel_ifindex_ || !can_learn);
+      if (is_missing && !view_.departing_macs.contains(mac) &&
+          (port.mac == bridge::get_port_address(mac) || !can_learn)) {
+        add_bridge_entry(ifindex, mac);
+      }
+    }
+  }
+
+  void plan_flood_list() {
+    std::set<uint32_t> addresses;
+    for (const auto* hosts : {&view_.remote_address_by_mac, &view_.next_address_by_mac}) {
+      std::ranges::copy(*hosts | std::views::values, std::inserter(addresses, addresses.end()));
+    }
+    bool has_group = false;
+    std::vector<FdbChange> removals;
+    for (const FdbEntry* entry : flood_entries_) {
+      const uint32_t address = entry->remote_address.value_or(0);
+      has_group |= entry->mac == 0 && is_multicast_group(address);
+      // An entry with its own outgoing device serves as well.
+      if (entry->mac != 0 || entry->has_overrides || addresses.erase(address) == 0) {
+        (leads_outside(*entry) ? plan_.foreign_removals
+         : is_forced_          ? removals
+                               : plan_.flood_removals)
+            .push_back(make_change(Action::kRemove, *entry));
+      }
+    }
+    for (const uint32_t address : addresses) {
+      if (is_forced_ || !has_group || host_.managed_addresses.contains(address)) {
+        add_entry({tunnel_ifindex_, 0, address});
+      }
+    }
+    std::ranges::move(removals, std::back_inserter(plan_.changes));
+  }
+
+  const HostView& host_;
+  const NetworkView& view_;
+  const VxlanNetwork& network_;
+  const bool is_forced_;
+  const int tunnel_ifindex_;
+  const bool is_learning_;
+  std::map<uint64_t, Entries> entries_;
+  std::vector<const FdbEntry*> flood_entries_;
+  FdbPlan plan_;
+};
 
 std::string format_destination(const FdbEntry& entry) {
   const bridge::Attributes attributes{entry.destination_attributes};
@@ -205,12 +345,13 @@ std::vector<FdbChange> FdbPlan::list_changes(bool removes_foreign_entries) const
   return all_changes;
 }
 
-FdbPlan plan_fdb_changes(const HostView& view, std::span<const VxlanNetwork> networks) {
+FdbPlan plan_fdb_changes(const HostView& view, std::span<const VxlanNetwork> networks,
+                         bool is_forced) {
   FdbPlan plan;
   for (const VxlanNetwork& network : networks) {
     if (const auto found = view.networks_by_vni.find(network.vni);
         found != view.networks_by_vni.end()) {
-      plan_network(view, found->second, network, plan);
+      NetworkPlanner(view, found->second, network, is_forced).add_changes(plan);
     }
   }
   return plan;
@@ -218,7 +359,7 @@ FdbPlan plan_fdb_changes(const HostView& view, std::span<const VxlanNetwork> net
 
 void apply_fdb_changes(Netlink& netlink, std::span<const FdbChange> changes) {
   for (const FdbChange& change : changes) {
-    if (change.action == FdbChange::Action::kAdd) {
+    if (change.action == Action::kAdd) {
       netlink.add_fdb_entry(change.entry);
     } else {
       netlink.remove_fdb_entry(change.entry);
@@ -226,14 +367,14 @@ void apply_fdb_changes(Netlink& netlink, std::span<const FdbChange> changes) {
   }
 }
 
-size_t synchronize_entries(Netlink& netlink, const HostView& view, bool removes_foreign_entries) {
+size_t synchronize_entries(Netlink& netlink, const HostView& view, bool is_forced) {
   // A port can appear between two plans, and a removal can take an expected entry with it.
   constexpr int kMaxPlanCount = 4;
   size_t change_count = 0;
   for (int plan_count = 1;; ++plan_count) {
     std::vector<FdbChange> changes =
-        plan_fdb_changes(view, read_usable_networks(netlink, netlink.list_links()))
-            .list_changes(removes_foreign_entries);
+        plan_fdb_changes(view, read_usable_networks(netlink, netlink.list_links()), is_forced)
+            .list_changes(is_forced);
     if (plan_count > 1) {
       // The kernel has learned such an entry again from a new frame.
       std::erase_if(changes, [](const FdbChange& change) {

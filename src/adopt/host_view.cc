@@ -54,10 +54,9 @@ const Link& get_address_holder(std::span<const Link> links, uint32_t address) {
 HostView build_host_view(const schema::InventorySpec& inventory, const std::string& host_name) {
   HostView view;
   std::unordered_map<std::string, uint32_t> address_by_host;
-  std::set<uint32_t> managed_addresses;
   for (const schema::Host& host : inventory.hosts()) {
     if (!host.unmanaged()) {
-      managed_addresses.insert(host.address());
+      view.managed_addresses.insert(host.address());
     }
     address_by_host[host.name()] = host.address();
     view.fleet_addresses.insert(host.address());
@@ -66,7 +65,7 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
     throw common::InputError("the inventory has no host '" + host_name + "'");
   }
   view.address = address_by_host[host_name];
-  view.is_managed = managed_addresses.contains(view.address);
+  view.is_managed = view.managed_addresses.contains(view.address);
 
   std::unordered_map<std::string, NetworkView*> network_by_name;
   for (const schema::Network& network : inventory.networks()) {
@@ -95,11 +94,16 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
     }
     if (address != view.address) {
       network.remote_address_by_mac[vm.mac()] = address;
-      if (vm.next_host_address() != 0 && vm.next_host_address() != view.address) {
+      if (vm.next_host_address() == view.address) {
+        network.arriving_macs.insert(vm.mac());
+      } else if (vm.next_host_address() != 0) {
         network.next_address_by_mac[vm.mac()] = vm.next_host_address();
       }
-      if (!managed_addresses.contains(vm.host_address())) {
-        network.unconfirmed_vms[vm.mac()] = vm.interface();
+      if (vm.previous_host_address() == view.address) {
+        network.departed_macs.insert(vm.mac());
+      }
+      if (vm.awaited_revision() != 0) {
+        network.awaiting_macs.insert(vm.mac());
       }
       continue;
     }
@@ -113,6 +117,30 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
       network.departing_macs.insert(vm.mac());
       network.remote_address_by_mac[vm.mac()] = vm.next_host_address();
     }
+  }
+  return view;
+}
+
+HostView build_host_view(const schema::TableUpdate& tables, const std::string& host_name) {
+  schema::InventorySpec spec;
+  *spec.mutable_hosts() = tables.hosts();
+  std::unordered_map<uint32_t, std::string> name_by_address;
+  for (const schema::Host& host : tables.hosts()) {
+    name_by_address[host.address()] = host.name();
+  }
+  for (const schema::Network& network : tables.networks()) {
+    (*spec.add_networks() = network).set_name(std::to_string(network.vni()));
+  }
+  for (const schema::Vm& vm : tables.vms()) {
+    schema::VmSpec& entry = *spec.add_vms();
+    *entry.mutable_vm() = vm;
+    entry.set_network(std::to_string(vm.vni()));
+    entry.set_host(name_by_address.at(inventory::get_final_location(vm)));
+  }
+  HostView view = build_host_view(spec, host_name);
+  view.has_only_peers = true;
+  for (auto& [vni, network] : view.networks_by_vni) {
+    network.has_all_vms = !network.listed_macs.empty();
   }
   return view;
 }

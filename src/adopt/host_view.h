@@ -11,7 +11,8 @@
 
 namespace overlay::schema {
 class InventorySpec;
-}
+class TableUpdate;
+}  // namespace overlay::schema
 
 namespace overlay::adopt {
 
@@ -32,15 +33,20 @@ struct NetworkView {
   std::map<uint64_t, uint32_t> next_address_by_mac;
   /// The VMs whose move from this host is armed. They are both local and remote.
   std::set<uint64_t> departing_macs;
-  /// The interface names of the remote VMs whose arrival no host has reported: those of an
-  /// inventory file or of an unmanaged host. Their guests may still run here.
-  std::map<uint64_t, std::string> unconfirmed_vms;
+  /// Those whose arrival on another host has been reported, until their move has finished.
+  std::set<uint64_t> departed_macs;
+  /// The VMs whose move to this host is armed.
+  std::set<uint64_t> arriving_macs;
+  /// The remote VMs that await the acknowledgements of unmanaged hosts.
+  std::set<uint64_t> awaiting_macs;
   /// The hosts of the VMs that list each further address, and those of the gateways.
   std::map<uint64_t, std::set<uint32_t>> hosts_by_further_mac;
   std::set<uint32_t> gateway_hosts;
   /// The primary and further addresses of all its VMs.
   std::set<uint64_t> listed_macs;
   bool has_tag_rules = false;
+  /// False for a network of which the host's tables have only the VNI.
+  bool has_all_vms = true;
 
   /// Returns the MAC address of the adopted VM behind each identified port, by ifindex.
   std::map<int, uint64_t> identify_ports(const VxlanNetwork& network,
@@ -52,9 +58,12 @@ struct HostView {
   bool is_managed = false;
   /// The VMs whose move from or to this host has not finished.
   std::vector<std::string> moving_vms;
-  /// The addresses of all hosts.
+  /// The addresses of all known hosts.
   std::set<uint32_t> fleet_addresses;
-  /// All networks, with or without a VM on this host.
+  std::set<uint32_t> managed_addresses;
+  /// The inventory may have further hosts.
+  bool has_only_peers = false;
+  /// All known networks, with or without a VM on this host.
   std::map<uint32_t, NetworkView> networks_by_vni;
 
   /// The hosts that share a network with this one.
@@ -65,6 +74,8 @@ struct HostView {
 
 /// Throws common::InputError if `inventory` has no host `host_name`.
 HostView build_host_view(const schema::InventorySpec& inventory, const std::string& host_name);
+/// From a snapshot of the host's own tables, which know only its networks and its peers.
+HostView build_host_view(const schema::TableUpdate& tables, const std::string& host_name);
 
 /// Returns the device that has `address`. Throws RefusalError if this is another machine.
 const Link& get_address_holder(std::span<const Link> links, uint32_t address);

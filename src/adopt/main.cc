@@ -24,8 +24,7 @@ class CommandLine {
                  "Print the result of take-over, hand-back or status as JSON");
     add_import_options(
         add_command("import", "Print this host's networks and VMs as an inventory", run_import));
-    add_sync_options(
-        add_command("sync", "Make the kernel's forwarding entries match the inventory", run_sync));
+    add_sync_options(add_command("sync", "Keep the kernel's forwarding entries current", run_sync));
     CLI::App& take_over = add_command("take-over", "Give the traffic to overlayd", run_take_over);
     add_adoption_options(take_over);
     take_over.add_flag_callback(
@@ -87,10 +86,12 @@ class CommandLine {
                        "Read this file instead of asking a controller");
     command.add_flag("--dry-run", arguments_.is_dry_run,
                      "Print the changes as input for `bridge -batch` and make none");
-    command.add_option("--interval", arguments_.interval_seconds, "Repeat after this many seconds")
+    command
+        .add_option("--interval", arguments_.interval_seconds,
+                    "Keep running, and check the entries after this many seconds")
         ->check(CLI::Range(0.1, 86400.0));
     command.add_flag("--force", arguments_.adoption.is_forced,
-                     "Also remove the entries that lead outside the inventory");
+                     "Replace other programs' entries, and remove those that the inventory lacks");
   }
 
   void add_daemon_path_options(CLI::App& command) {

@@ -12,7 +12,8 @@ add_executable(overlay-controller
   http_server.cc restore.cc restore_detector.cc
   inventory_driver.cc loss_repair_hosts.cc main.cc memory_budget.cc metrics.cc move_admission.cc mtu_check.cc
   operator_commands.cc operator_service.cc options.cc path_check.cc path_evidence.cc path_gate.cc
-  path_prober.cc preflight.cc presence.cc recovery_evidence.cc replica.cc status.cc telemetry_summary.cc trace.cc
+  path_prober.cc preflight.cc presence.cc recovery_evidence.cc relay_driver.cc replica.cc
+  status.cc telemetry_summary.cc trace.cc
   supported_releases.cc update_queue.cc update_sender.cc waves.cc)
 target_link_libraries(overlay-controller PRIVATE
   overlay_credentials overlay_http overlay_inventory overlay_message_json overlay_protocol overlay_store

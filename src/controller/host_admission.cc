@@ -33,10 +33,15 @@ bool may_reveal_restore(const FleetState& state, const schema::Hello& hello) {
 
 void compare_tables(const schema::Hello& hello, Decision& decision) {
   const FleetState& state = decision.state;
-  if (state.histories.is_revision_lost(hello.table_revision(),
-                                       hello.saved_assignment().revision_history_id(),
-                                       state.inventory.get_revision()) &&
-      may_reveal_restore(state, hello)) {
+  api::HeldInventory held;
+  held.set_host_name(hello.host_name());
+  held.mutable_version()->set_revision(hello.table_revision());
+  held.mutable_version()->set_history_id(hello.saved_assignment().revision_history_id());
+  if (is_agent(hello)
+          ? reveals_restore(state, held)
+          : state.histories.is_revision_lost(hello.table_revision(), held.version().history_id(),
+                                             state.inventory.get_revision()) &&
+                may_reveal_restore(state, hello)) {
     mark_inventory_stale(decision, hello.table_revision(),
                          fmt::format("host '{}'", hello.host_name()));
   }
@@ -83,6 +88,19 @@ void record_refused_version(const schema::Hello& hello, Decision& decision) {
     (*decision.change.add_processes() = current->second)
         .set_software_version(hello.software_version());
   }
+}
+
+grpc::Status decide_agent_join(const schema::Hello& hello, const Decision& decision) {
+  const bool is_listed = decision.state.inventory.find_host(hello.host_name()) != nullptr;
+  // A long-running agent waits for its tables instead.
+  if (decision.lost_revision != 0 &&
+      (!is_listed || hello.agent_mode() == schema::AGENT_MODE_SINGLE_RUN)) {
+    return {grpc::FAILED_PRECONDITION,
+            "the store was restored and its inventory is older than the hosts' tables"};
+  }
+  return is_listed ? grpc::Status::OK
+                   : grpc::Status(grpc::NOT_FOUND,
+                                  fmt::format("the inventory has no host '{}'", hello.host_name()));
 }
 
 grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
@@ -139,6 +157,10 @@ std::vector<grpc::Status> decide_joins(const std::vector<std::shared_ptr<HostStr
   std::vector<grpc::Status> statuses;
   std::vector<const schema::Hello*> accepted_hellos;
   for (const auto& stream : candidates) {
+    if (is_agent(stream->get_hello())) {
+      statuses.push_back(decide_agent_join(stream->get_hello(), decision));
+      continue;
+    }
     grpc::Status status =
         stream->is_closed() ? grpc::Status::CANCELLED : decide_join(stream->get_hello(), decision);
     // NOT_FOUND keeps a starting host from forwarding, and DATA_LOSS withdraws it.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "controller/host_admission.h"
 #include "inventory/validation.h"
 #include "protocol/generation.h"
@@ -42,9 +44,32 @@ std::string truncate_text(const std::string& text, size_t max_length) {
 
 /// False if the host was removed, or another of its processes has joined since.
 bool is_current_process(const FleetState& state, const schema::Hello& hello) {
+  if (is_agent(hello)) {
+    return state.inventory.find_host(hello.host_name()) != nullptr;
+  }
   const auto process = state.processes.find(hello.host_name());
   return process != state.processes.end() && process->second.incarnation() == hello.incarnation() &&
          state.rollout.hosts.at(hello.host_name()).build_formats == hello.build_formats();
+}
+
+/// True if a single run of an agent has reported, and the store has its acknowledgement.
+bool is_run_finished(const FleetState& state, const schema::Hello& hello,
+                     const schema::HostStatus& status) {
+  const inventory::HostEntry* host = state.inventory.find_host(hello.host_name());
+  return hello.agent_mode() == schema::AGENT_MODE_SINGLE_RUN && status.applied_revision() != 0 &&
+         host != nullptr && host->acknowledged_revision >= status.acknowledged_revision();
+}
+
+/// The networks for which an agent's host has a device but no VM, without their contents.
+std::string encode_idle_networks(const inventory::Inventory& inventory,
+                                 const inventory::HostEntry& host, const schema::Hello& hello) {
+  schema::TableUpdate update;
+  for (const schema::Network& network : hello.networks()) {
+    if (inventory.find_network(network.vni()) != nullptr && !host.vnis.contains(network.vni())) {
+      update.add_networks()->set_vni(network.vni());
+    }
+  }
+  return update.SerializeAsString();
 }
 
 inventory::AddressSet find_witnesses(const inventory::Inventory& inventory,
@@ -109,6 +134,9 @@ bool HostSessions::collect_report(const FleetState& state, Sessions::iterator en
     mark_presence_dirty(name);
   }
   session.status = *std::move(status);
+  // A host cannot acknowledge a move that it has not been told of.
+  session.status.set_acknowledged_revision(
+      std::min(session.status.acknowledged_revision(), session.sent_revision));
   update_lag(session);
   const auto host = state.rollout.hosts.find(name);
   return host != state.rollout.hosts.end() && !host->second.is_confirmed() &&
@@ -145,6 +173,9 @@ void HostSessions::update_lag(const Session& session) {
 void HostSessions::close_silent_streams(const FleetState& state) {
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     Session& session = entry->second;
+    if (is_run_finished(state, session.stream->get_hello(), session.status)) {
+      session.stream->close(grpc::Status::OK);
+    }
     const uint64_t count = session.stream->get_received_count();
     const bool is_idle = std::exchange(session.idle_received_count, count) == count;
     session.idle_tick_count = is_idle ? session.idle_tick_count + 1 : 0;
@@ -158,7 +189,7 @@ void HostSessions::close_silent_streams(const FleetState& state) {
 }
 
 void HostSessions::admit(std::shared_ptr<HostStream> stream, int64_t join_order) {
-  const std::string name = stream->get_hello().host_name();
+  const std::string name = get_session_key(stream->get_hello());
   spdlog::debug("host '{}' joined", name);
   const std::scoped_lock lock(mutex_);
   Session& session = sessions_[name];
@@ -177,6 +208,9 @@ void HostSessions::admit(std::shared_ptr<HostStream> stream, int64_t join_order)
 
 void HostSessions::decide_reports(Decision& decision) const {
   for (const auto& [name, session] : sessions_) {
+    if (is_agent(session.stream->get_hello())) {
+      continue;
+    }
     if (decision.lost_revision != 0 && session.sent_revision != 0) {
       record_armed_moves(session.stream->get_hello(), decision);
     }
@@ -212,6 +246,20 @@ schema::MoveProgress HostSessions::get_move_progress(const std::string& host_nam
   return protocol::find_move_progress(session->second.status.moves(), vm);
 }
 
+std::vector<HostSessions::Acknowledgement> HostSessions::list_acknowledgements() const {
+  std::map<std::string, Acknowledgement> by_host;
+  for (const auto& [key, session] : sessions_) {
+    if (const schema::Hello& hello = session.stream->get_hello(); is_agent(hello)) {
+      Acknowledgement& entry = by_host[hello.host_name()];
+      entry.host_name = hello.host_name();
+      entry.revision = std::max(entry.revision, session.status.acknowledged_revision());
+      entry.is_single_run |= hello.agent_mode() == schema::AGENT_MODE_SINGLE_RUN;
+    }
+  }
+  const auto entries = by_host | std::views::values;
+  return {entries.begin(), entries.end()};
+}
+
 void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys) {
   const bool can_send_tables = state.lost_revision == 0;
   const uint64_t revision = state.inventory.get_revision();
@@ -230,7 +278,7 @@ void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& d
   }
   if (std::exchange(needs_full_update_, false)) {
     for (auto& [name, session] : sessions_) {
-      send_update(state, queue_.get_dirty_keys(), name, session);
+      send_update(state, queue_.get_dirty_keys(), session);
     }
     if (can_send_tables) {
       clear_queues();
@@ -246,9 +294,14 @@ void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& d
 }
 
 void HostSessions::select_revision_holders() {
-  auto entry = sessions_.begin();
-  for (size_t count = 0; count < kRevisionHolderCount && entry != sessions_.end(); ++count) {
-    (entry++)->second.needs_revision = true;
+  size_t count = 0;
+  for (auto entry = sessions_.begin(); count < kRevisionHolderCount && entry != sessions_.end();
+       ++entry) {
+    // An agent saves nothing.
+    if (!is_agent(entry->second.stream->get_hello())) {
+      entry->second.needs_revision = true;
+      ++count;
+    }
   }
   needs_full_update_ = true;
 }
@@ -304,13 +357,21 @@ HostSessions::Sessions::iterator HostSessions::find_session(const FleetState& st
 
 void HostSessions::update_host(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
                                uint32_t address) {
-  if (const auto entry = find_session(state, address); entry != sessions_.end()) {
-    send_update(state, dirty_keys, entry->first, entry->second);
+  const std::string& name = state.inventory.find_host(address)->host.name();
+  for (const std::string& key : {name, get_agent_key(name)}) {
+    if (const auto entry = sessions_.find(key); entry != sessions_.end()) {
+      send_update(state, dirty_keys, entry->second);
+    }
   }
 }
 
 void HostSessions::send_update(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
-                               const std::string& name, Session& session) {
+                               Session& session) {
+  const schema::Hello& hello = session.stream->get_hello();
+  const std::string& name = hello.host_name();
+  if (hello.agent_mode() == schema::AGENT_MODE_SINGLE_RUN && session.sent_revision != 0) {
+    return;
+  }
   if (!is_current_process(state, session.stream->get_hello())) {
     return session.stream->close({grpc::ABORTED, "the host was removed or has joined again"});
   }
@@ -322,6 +383,9 @@ void HostSessions::send_update(const FleetState& state, const inventory::DirtyKe
   std::optional<std::string> tables;
   if (state.lost_revision == 0 && session.sent_revision == 0) {
     tables = encoder_.value().encode_snapshot(host, session.sent_keys);
+    if (is_agent(hello)) {
+      *tables += encode_idle_networks(state.inventory, host, hello);
+    }
   } else if (state.lost_revision == 0) {
     tables = encoder_.value().encode_delta(host, dirty_keys, session.sent_keys);
   }

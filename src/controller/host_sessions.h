@@ -1,5 +1,5 @@
-// The hosts that are connected to this replica: their admission, their reports and what they are
-// sent. Used from the replica's decision thread, except for find_stream().
+// The hosts and agents that are connected to this replica: their admission, their reports and what
+// they are sent. Used from the replica's decision thread, except for find_stream().
 #pragma once
 
 #include "controller/fleet_state.h"
@@ -33,6 +33,14 @@ class HostSessions {
   /// What `host_name` reports of `vm`, if its session is here and it has applied `revision`.
   schema::MoveProgress get_move_progress(const std::string& host_name, const schema::Vm& vm,
                                          uint64_t revision) const;
+
+  struct Acknowledgement {
+    std::string host_name;
+    uint64_t revision = 0;
+    bool is_single_run = false;
+  };
+  /// The latest report of each host that has an agent here.
+  std::vector<Acknowledgement> list_acknowledgements() const;
 
   /// Takes `dirty_keys`, and starts to bring every host up to `state`, which must be committed.
   void send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys);
@@ -69,6 +77,7 @@ class HostSessions {
     uint32_t idle_tick_count = 0;
   };
 
+  /// By get_session_key().
   using Sessions = std::map<std::string, Session>;
 
   bool collect_report(const FleetState& state, Sessions::iterator entry);
@@ -87,7 +96,7 @@ class HostSessions {
   void update_host(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
                    uint32_t address);
   void send_update(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
-                   const std::string& name, Session& session);
+                   Session& session);
   void update_lag(const Session& session);
   void mark_presence_dirty(const std::string& host_name);
 

@@ -17,10 +17,17 @@ constexpr size_t kMaxVersionLength = 100;
 
 }  // namespace
 
+std::string get_session_key(const schema::Hello& hello) {
+  if (hello.agent_mode() == schema::AGENT_MODE_SINGLE_RUN) {
+    return fmt::format("{}/{}", hello.host_name(), hello.incarnation());
+  }
+  return is_agent(hello) ? get_agent_key(hello.host_name()) : hello.host_name();
+}
+
 HostStream* HostStream::start(grpc::CallbackServerContext& context, HostStreamListener& listener) {
   const std::shared_ptr<HostStream> stream(new HostStream(context, listener));
   stream->self_ = stream;
-  if (find_client_name(context, kHostUriPrefix)) {
+  if (find_client_name(context, kHostUriPrefix) || find_client_name(context, kOperatorUriPrefix)) {
     stream->StartRead(&stream->incoming_);
   } else {
     stream->close({grpc::PERMISSION_DENIED, "the host API needs a host's certificate"});
@@ -80,10 +87,13 @@ grpc::Status HostStream::check_message() const {
     return grpc::Status::OK;
   }
   const schema::Hello& hello = incoming_.hello();
-  const std::string name = find_client_name(context_, kHostUriPrefix).value_or("");
-  if (hello.host_name() != name) {
+  const std::optional<std::string> name = find_client_name(context_, kHostUriPrefix);
+  if (!name && !is_agent(hello)) {
+    return {grpc::PERMISSION_DENIED, "the host API needs a host's certificate"};
+  }
+  if (name && hello.host_name() != *name) {
     return {grpc::PERMISSION_DENIED,
-            fmt::format("the certificate permits joining only as host '{}'", name)};
+            fmt::format("the certificate permits joining only as host '{}'", *name)};
   }
   if (hello.api_version() != kApiVersion) {
     return {grpc::UNIMPLEMENTED, fmt::format("api_version is {}; this controller supports {}",
@@ -94,7 +104,7 @@ grpc::Status HostStream::check_message() const {
             protocol::describe_generation_conflict(wire::kGeneration, hello.generation()) +
                 "; upgrade the controllers first"};
   }
-  if (wire::convert_formats(hello.build_formats(), hello.generation()) == 0 ||
+  if ((wire::convert_formats(hello.build_formats(), hello.generation()) == 0 && !is_agent(hello)) ||
       !schema::Stage_IsValid(hello.saved_assignment().stage()) ||
       std::max(hello.saved_assignment().epoch(), hello.table_revision()) > kMaxReportedCounter ||
       hello.software_version().size() > kMaxVersionLength) {
@@ -110,7 +120,7 @@ void HostStream::OnReadDone(bool is_ok) {
   std::optional<TelemetrySummary> telemetry;
   if (!status.ok()) {
     close(status);
-  } else if (incoming_.has_telemetry()) {
+  } else if (incoming_.has_telemetry() && !is_agent(hello_)) {
     telemetry = summarize_telemetry(hello_, *incoming_.mutable_telemetry());
     incoming_.Clear();
   } else if (incoming_.has_hello()) {
@@ -125,7 +135,7 @@ void HostStream::OnReadDone(bool is_ok) {
     }
     has_hello_ = true;
     listener_.on_hello(self_);
-  } else if (incoming_.has_result()) {
+  } else if (incoming_.has_result() && !is_agent(hello_)) {
     listener_.on_command_result(hello_.host_name(), std::move(*incoming_.mutable_result()));
   }
 
@@ -136,14 +146,14 @@ void HostStream::OnReadDone(bool is_ok) {
   } else if (telemetry) {
     telemetry_ = std::move(telemetry);
   }
-  const std::string host_name = hello_.host_name();
+  const std::string session_key = get_session_key(hello_);
   HostStreamListener& listener = listener_;
   if (!close_status_) {
     StartRead(&incoming_);
   }
   lock.unlock();
   if (is_urgent) {
-    listener.on_stream_changed(host_name);
+    listener.on_stream_changed(session_key);
   }
 }
 

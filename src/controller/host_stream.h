@@ -15,6 +15,15 @@ namespace overlay::controller {
 
 class HostStream;
 
+/// The key of the long-running agent of `host_name` among the sessions and in the presence. No host
+/// has such a name.
+inline std::string get_agent_key(const std::string& host_name) { return host_name + "/agent"; }
+/// For overlayd, that is the host's name.
+std::string get_session_key(const schema::Hello& hello);
+inline bool is_agent(const schema::Hello& hello) {
+  return hello.agent_mode() != schema::AGENT_MODE_NONE;
+}
+
 /// Called from gRPC's threads. No call may block.
 class HostStreamListener {
  public:
@@ -22,7 +31,7 @@ class HostStreamListener {
   /// The host has proven that it is the one that its Hello names.
   virtual void on_hello(std::shared_ptr<HostStream> stream) = 0;
   /// The stream has a new status, or it has closed.
-  virtual void on_stream_changed(const std::string& host_name) = 0;
+  virtual void on_stream_changed(const std::string& session_key) = 0;
   virtual void on_command_result(const std::string& host_name, schema::CommandResult result) = 0;
 };
 

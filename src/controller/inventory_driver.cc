@@ -27,7 +27,8 @@ protocol::MoveEvidence collect_evidence(const FleetState& state, const HostSessi
   const inventory::HostEntry& host = *inventory.find_host(inventory::get_final_location(vm));
   // A route to a VM that the new host does not know yet would lack its grant.
   const uint64_t revision = move != nullptr ? move->revision() : host.required_revision;
-  protocol::MoveEvidence evidence = {sessions.get_move_progress(host.host.name(), vm, revision)};
+  protocol::MoveEvidence evidence = {sessions.get_move_progress(
+      host.host.unmanaged() ? get_agent_key(host.host.name()) : host.host.name(), vm, revision)};
   if (host.host.unmanaged() && vm.next_host_address() == 0) {
     evidence.progress = schema::MOVE_PROGRESS_GRANTED;
   }
@@ -55,6 +56,7 @@ void decide_moves(Decision& decision, const HostSessions& sessions, const Presen
   std::map<std::string_view, std::vector<std::string>> names_by_step;
   const auto advance_vm = [&](const std::string& name, const schema::Move* move) {
     schema::Vm vm = *inventory.find_vm(name);
+    const bool is_ordered_arrival = vm.next_epoch() != 0;
     const std::optional<std::string_view> step =
         protocol::advance_move(vm, collect_evidence(decision.state, sessions, presence, vm, move));
     if (!step) {
@@ -63,6 +65,9 @@ void decide_moves(Decision& decision, const HostSessions& sessions, const Presen
     names_by_step[*step].push_back(name);
     schema::InventoryChange& change = *decision.change.mutable_inventory();
     change.set_revision(decision.get_next_revision());
+    if (is_ordered_arrival && !inventory.list_unmanaged_members(vm.vni()).empty()) {
+      protocol::await_acknowledgements(vm, vm.previous_host_address(), change.revision());
+    }
     if (vm.previous_host_address() != 0) {
       (*change.add_moves() = *move).set_revision(change.revision());
     }
@@ -84,13 +89,11 @@ void decide_moves(Decision& decision, const HostSessions& sessions, const Presen
 
 void InventoryDriver::decide(Decision& decision, const Observations& observations) {
   StartTimes timers;
-  const inventory::Inventory& inventory = decision.state.inventory;
-  if (decision.lost_revision == 0 &&
-      !(inventory.get_moves().empty() && inventory.get_retired_vms().empty() &&
-        inventory.get_quarantines().empty())) {
+  if (decision.lost_revision == 0) {
     const std::shared_ptr<const Presence> presence = observations.directory.get_presence();
     decide_moves(decision, observations.sessions, *presence);
     decide_quarantines(decision, observations, *presence, timers);
+    relay_driver_.decide(decision, observations.sessions, *presence, observations.now);
   }
   timers_ = std::move(timers);
 }

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "controller/health_monitor.h"
-#include "controller/host_sessions.h"
+#include "controller/relay_driver.h"
 
 namespace overlay::controller {
 
@@ -29,6 +29,7 @@ class InventoryDriver {
                           const Presence& presence, StartTimes& timers) const;
 
   StartTimes timers_;
+  RelayDriver relay_driver_;
 };
 
 }  // namespace overlay::controller

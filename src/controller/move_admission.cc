@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "controller/host_stream.h"
 #include "inventory/edit.h"
 #include "inventory/validation.h"
 #include "protocol/move_steps.h"
@@ -58,8 +59,22 @@ void reject_blocking_hosts(const schema::InventoryChange& change, const schema::
   }
 }
 
-/// An unmanaged host reports no arrival and passes on no frames. An absent old host does neither in
-/// any case, and its guest needs the hand-back.
+/// Until the arrival on `destination` is reported, the managed hosts send to the old host.
+void check_agent(const schema::Host& destination, const Presence& presence, const schema::Vm& vm) {
+  if (destination.unmanaged() && !presence.contains(get_agent_key(destination.name()))) {
+    inventory::reject_entry(
+        "vm", vm.name(),
+        fmt::format(
+            "host '{}' is unmanaged and runs no 'overlay-adopt sync --interval', so nothing "
+            "would report the guest's arrival; start that, or migrate the guest first and "
+            "then move the VM with --cold",
+            destination.name()),
+        inventory::RequestError::kRefused);
+  }
+}
+
+/// A host that becomes unmanaged reports no arrival and passes on no frames. An absent old host
+/// does neither in any case, and its guest needs the hand-back.
 void check_unmanaged_hosts(const inventory::Inventory& inventory, const Presence& presence,
                            const schema::InventoryChange& change) {
   std::map<uint32_t, std::string> names;
@@ -115,6 +130,8 @@ void check_new_moves(const FleetState& state, const Presence& presence,
       continue;
     }
     if (!move->second->is_forced()) {
+      check_agent(*find_host(state.inventory, change, inventory::get_final_location(vm)), presence,
+                  vm);
       reject_blocking_hosts(
           change, vm, find_required_hosts(state.inventory, presence, vm, false, change), is_absent,
           "its move needs {}, now absent; wait, or pass --force to accept that "

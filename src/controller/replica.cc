@@ -233,6 +233,12 @@ void Replica::admit_candidates(const HostSessions::Streams& candidates) {
   std::vector<grpc::Status> statuses;
   commit_decision([&](Decision& decision) { statuses = decide_joins(candidates, decision); });
   for (size_t index = 0; index < candidates.size(); ++index) {
+    // Any host may yet reveal a restore. An agent with tables has been compared with the store.
+    if (const schema::Hello& hello = candidates[index]->get_hello();
+        is_agent(hello) && hello.table_revision() == 0 && !was_store_empty_ &&
+        Clock::now() < rejoin_deadline_.load()) {
+      statuses[index] = {grpc::UNAVAILABLE, "the controller waits for the hosts to rejoin"};
+    }
     if (statuses[index].ok()) {
       sessions_.admit(candidates[index], etcd_revision_);
       continue;

@@ -5,6 +5,7 @@
 #include "common/address.h"
 #include "controller/move_admission.h"
 #include "controller/path_evidence.h"
+#include "controller/relay_driver.h"
 #include "controller/supported_releases.h"
 #include "controller/waves.h"
 #include "protocol/move_steps.h"
@@ -111,6 +112,15 @@ api::HostState make_host_state(const FleetState& state, const Presence& presence
     result.set_applied_revision(progress->second.applied_revision);
     result.set_error(progress->second.error);
   }
+  if (const auto agent = presence.find(get_agent_key(record.name()))) {
+    result.set_is_agent_connected(true);
+    if (!host.is_managed) {
+      result.set_applied_revision(agent->second.applied_revision);
+    }
+    if (result.error().empty()) {
+      result.set_error(agent->second.error);
+    }
+  }
   return result;
 }
 
@@ -182,6 +192,20 @@ std::vector<api::Blocker> find_move_blockers(const FleetState& state, const Pres
   return blockers;
 }
 
+/// The unmanaged hosts for which the earlier host of a VM passes on frames.
+std::vector<api::Blocker> find_relay_blockers(const FleetState& state, const Presence& presence) {
+  std::vector<api::Blocker> blockers;
+  for (const auto& [host, vm] : find_awaited_hosts(state.inventory)) {
+    blockers.push_back(make_blocker(
+        host, "unacknowledged",
+        fmt::format("may still send to an earlier host of vm '{}', which relays; {}", vm,
+                    presence.contains(get_agent_key(host))
+                        ? "its forwarding entries are not current yet"
+                        : "run 'overlay-adopt sync' there")));
+  }
+  return blockers;
+}
+
 class WaitChecker {
  public:
   WaitChecker(const FleetState& state, const Presence& presence,
@@ -233,6 +257,16 @@ class WaitChecker {
     const auto progress = presence_.find(name);
     const bool is_connected = progress != presence_.end();
     const bool is_required = std::ranges::count(request_.required_hosts(), name) != 0;
+    // An agent pauses during a change of its host's owner, so two of those would wait for each
+    // other.
+    if (const auto agent = presence_.find(get_agent_key(name));
+        agent && !host.is_managed && request_.confirming_hosts().empty() &&
+        request_.has_revision() && state_.lost_revision == 0 &&
+        agent->second.applied_revision < request_.revision()) {
+      add_blocker(
+          make_blocker(name, "unconfirmed",
+                       fmt::format("its agent has not applied revision {}", request_.revision())));
+    }
     // An unmanaged host that runs overlayd, as during an adoption, is waited for.
     if (!is_connected && (!host.is_managed || (request_.skips_absent_hosts() && !is_required))) {
       return;
@@ -340,6 +374,9 @@ api::FleetStatus describe_state(const FleetState& state, const Presence& presenc
     *status.add_blockers() = std::move(blocker);
   }
   for (api::Blocker& blocker : find_move_blockers(state, presence)) {
+    *status.add_move_blockers() = std::move(blocker);
+  }
+  for (api::Blocker& blocker : find_relay_blockers(state, presence)) {
     *status.add_move_blockers() = std::move(blocker);
   }
   status.set_is_settled(status.blockers().empty() &&

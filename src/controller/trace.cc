@@ -136,6 +136,15 @@ api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request)
     }
     response.set_are_replies_denied(
         !datapath::Policy(network).allows(get_tags(destination), get_tags(source)));
+    if (state.inventory.find_host(source.host_address())->host.unmanaged()) {
+      // Its kernel has no lanes to report, and applies no rules.
+      response.set_is_allowed_by_policy(
+          !is_destination_managed ||
+          datapath::Policy(network).allows(get_tags(source), get_tags(destination)));
+      response.set_are_replies_denied(is_destination_managed && response.are_replies_denied());
+      return response.set_verdict(response.is_allowed_by_policy() ? "source_host_unmanaged"
+                                                                  : "drop_policy");
+    }
     tag_count = network.omit_tags_to_fit() ? 0 : source.tags_size();
     has_loss_repair = network.loss_repair();
     bool is_non_ip = false;

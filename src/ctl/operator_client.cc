@@ -24,19 +24,6 @@ constexpr auto kWaitSlice = 2000ms;
 constexpr double kMaxTimeoutSeconds = 365 * 24 * 3600;
 constexpr int kMaxListedBlockerCount = 20;
 
-std::shared_ptr<grpc::ChannelCredentials> load_credentials(const std::filesystem::path& directory) {
-  try {
-    const common::TlsFiles files = {directory / controller::kCaFileName,
-                                    directory / controller::kCertificateFileName,
-                                    directory / controller::kKeyFileName};
-    common::validate_tls_files(files);
-    return common::load_channel_credentials(files);
-  } catch (const std::runtime_error& error) {
-    throw common::InputError(
-        fmt::format("{}; set --credentials to an operator's directory", error.what()));
-  }
-}
-
 std::string describe_blockers(const api::WaitResponse& response) {
   std::string text;
   for (int index = 0; index < std::min(response.blockers_size(), kMaxListedBlockerCount); ++index) {
@@ -50,6 +37,28 @@ std::string describe_blockers(const api::WaitResponse& response) {
 }
 
 }  // namespace
+
+common::TlsFiles find_tls_files(const ClientOptions& options) {
+  const std::filesystem::path directory = options.credentials_directory;
+  common::TlsFiles files = {directory / controller::kCaFileName,
+                            directory / controller::kCertificateFileName,
+                            directory / controller::kKeyFileName};
+  try {
+    common::validate_tls_files(files);
+  } catch (const std::runtime_error& error) {
+    throw common::InputError(
+        fmt::format("{}; set --credentials to an operator's directory", error.what()));
+  }
+  return files;
+}
+
+void validate_endpoints(const ClientOptions& options) {
+  for (const std::string& endpoint : options.endpoints) {
+    if (!common::parse_endpoint(endpoint)) {
+      throw common::InputError(fmt::format("controller '{}' is not HOST:PORT", endpoint));
+    }
+  }
+}
 
 void add_client_options(CLI::App& app, ClientOptions& options) {
   app.add_option("--controller", options.endpoints, "Controller replicas, as HOST:PORT,...")
@@ -67,12 +76,8 @@ void add_client_options(CLI::App& app, ClientOptions& options) {
 }
 
 OperatorClient::OperatorClient(const ClientOptions& options)
-    : options_(options), credentials_(load_credentials(options.credentials_directory)) {
-  for (const std::string& endpoint : options.endpoints) {
-    if (!common::parse_endpoint(endpoint)) {
-      throw common::InputError(fmt::format("controller '{}' is not HOST:PORT", endpoint));
-    }
-  }
+    : options_(options), credentials_(common::load_channel_credentials(find_tls_files(options))) {
+  validate_endpoints(options);
   reset_deadline();
 }
 
@@ -250,12 +255,6 @@ api::FleetStatus OperatorClient::get_status() {
 schema::InventorySpec OperatorClient::get_inventory(bool allows_stale) {
   api::InventoryRequest request;
   request.set_allows_stale(allows_stale);
-  return call(&Stub::GetInventory, request, kLongCallTimeout);
-}
-
-schema::InventorySpec OperatorClient::get_newer_inventory(const api::HeldInventory& held) {
-  api::InventoryRequest request;
-  *request.mutable_held_inventory() = held;
   return call(&Stub::GetInventory, request, kLongCallTimeout);
 }
 

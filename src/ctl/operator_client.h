@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <chrono>
 
+#include "common/credentials.h"
 #include "schema/operator_api.grpc.pb.h"
 
 namespace overlay::ctl {
@@ -21,6 +22,9 @@ struct ClientOptions {
 
 /// Adds --controller, --credentials and --timeout.
 void add_client_options(CLI::App& app, ClientOptions& options);
+/// Each throws common::InputError for an invalid option.
+common::TlsFiles find_tls_files(const ClientOptions& options);
+void validate_endpoints(const ClientOptions& options);
 
 /// A call that failed. The status codes are described in operator_api.proto.
 class CallError : public std::runtime_error {
@@ -51,8 +55,6 @@ class OperatorClient {
   /// Returns a replica's last known state if none reaches etcd within 5 s.
   api::FleetStatus get_status();
   schema::InventorySpec get_inventory(bool allows_stale = false);
-  /// Refused if the store has lost `held`, which the controller then records.
-  schema::InventorySpec get_newer_inventory(const api::HeldInventory& held);
   api::AuditLog get_audit_log(uint32_t limit);
   api::PreflightReport run_preflight(const api::PreflightRequest& request);
   api::TraceResponse trace(const api::TraceRequest& request);

@@ -7,8 +7,12 @@ overlay_add_proto(overlay_daemon_schema FILES admin.proto state.proto LIBRARIES 
 add_library(overlay_admin STATIC admin_channel.cc)
 target_link_libraries(overlay_admin PUBLIC overlay_common overlay_daemon_schema)
 
+# The agent of an unmanaged host links it too.
+add_library(overlay_controller_client STATIC controller_client.cc)
+target_link_libraries(overlay_controller_client PUBLIC overlay_credentials overlay_host_api overlay_io)
+
 add_library(overlay_daemon STATIC
-  admin_server.cc adopted_ports.cc command_runner.cc config.cc controller_client.cc daemon.cc
+  admin_server.cc adopted_ports.cc command_runner.cc config.cc daemon.cc
   data_plane.cc device_keeper.cc event_loop.cc event_queue.cc event_stream.cc handover.cc handover_source.cc
   handover_target.cc heap_reserve.cc leaving_guests.cc link_watch.cc
   legacy_runtime_files.cc realtime_priority.cc record_file.cc
@@ -18,7 +22,7 @@ add_library(overlay_daemon STATIC
   released_names.cc shared_address_monitor.cc socket_guest_files.cc
   tap_devices.cc unmanaged_host_gate.cc worker.cc)
 target_link_libraries(overlay_daemon PUBLIC
-  overlay_admin overlay_bridge overlay_credentials overlay_datapath overlay_host_state overlay_http overlay_io
+  overlay_admin overlay_bridge overlay_controller_client overlay_datapath overlay_host_state overlay_http overlay_io
   nlohmann_json::nlohmann_json prometheus-cpp::core
   PkgConfig::systemd PkgConfig::xxhash)
 

@@ -51,10 +51,10 @@ void Arrival::on_chunk(const wire::TransferChunk& chunk) {
 
 bool Arrival::is_late(const ValidatedFrame& frame, wire::MacAddress sender) const {
   const auto is_granted = [&](wire::MacAddress source) {
-    // Since the retirement, a host without routes may have sent newer frames without a grant.
-    if (const Vm* vm = is_repeated() ? moves_.tables.find_vm({vm_.key.vni, source}) : nullptr;
-        is_repeated() && (vm == nullptr || !uses_routes(vm->peer))) {
-      return true;
+    // An unmanaged host needs no grant, and since the retirement may have sent newer frames.
+    if (const Vm* vm = moves_.tables.find_vm({vm_.key.vni, source});
+        vm == nullptr ? is_repeated() : is_on_unmanaged_host(*vm)) {
+      return is_repeated();
     }
     return (Peer::get_possible_lanes(frame.bytes) & grants_.get_lanes(vm_, source, 0)) == 0;
   };
@@ -124,7 +124,6 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
         restarted_macs.contains(wire::get_addressed_vm(frame->bytes))) {
       ++moves_.engine.counters[kDropLateAfterMove];
     } else if (frame && wire::get_original_size(frame->bytes) <= wire::kMaxFrameSize) {
-      // Release 0.3.0 sends no ages.
       const std::chrono::milliseconds age(
           index < batch.unsent_ages_ms_size() ? batch.unsent_ages_ms(index) : 0);
       HeldFrame* held = pool.allocate(*frame, vm_.encapsulation, vm_.key, moves_.engine.now);
@@ -146,7 +145,10 @@ bool Arrival::is_complete() const {
   const wire::TransferStatus* status = reader_.get_status();
   return status != nullptr && outgoing_.is_source_drained() &&
          std::ranges::none_of(status->sending_macs(), [&](wire::MacAddress source) {
-           return grants_.get_lanes(vm_, source, 0) != 0;
+           // The overlayd of an unmanaged host asks for grants too, but cannot drain its kernel.
+           const Vm* vm = moves_.tables.find_vm({vm_.key.vni, source});
+           return (vm != nullptr && is_on_unmanaged_host(*vm)) ||
+                  grants_.get_lanes(vm_, source, 0) != 0;
          });
 }
 
@@ -154,6 +156,7 @@ void Arrival::update_transfer() {
   protocol::Location location = vm_.placement.get_current();
   if (auto request = reader_.poll_request(moves_.engine.now)) {
     wire::MoveMessage message = make_move_message(vm_, nullptr, reader_.get_timer().get_attempt());
+    // Without this, an old host of release 0.4.0 withholds the broadcasts of unmanaged hosts.
     request->set_pairs_broadcasts(true);
     *message.mutable_pull_request() = std::move(*request);
     moves_.send_message(is_repeated() ? missed_host_ : location.previous_host, std::move(message));

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "datapath/stale_entry_relay.h"
 #include "protocol/move_timer.h"
 #include "wire/directed_copy.h"
 
@@ -37,9 +36,6 @@ void Departure::take_unsent_frames(wire::TransferBatch& batch) {
     }
   }
   outgoing_.take_frames(frames);
-  const bool accepts_aliases =
-      wire::has_capability(moves_.tables.get_or_add_peer(vm_.host).get_capabilities().value_or(0),
-                           wire::Capability::kAliases);
   std::set<wire::MacAddress> copy_macs;
   while (!frames.empty()) {
     HeldFrame* frame = moves_.engine.hold_pool.pop(frames);
@@ -51,14 +47,9 @@ void Departure::take_unsent_frames(wire::TransferBatch& batch) {
       *batch.add_copy_locations() =
           addressed->placement.get_current().to_message(addressed->key.mac);
     }
-    const ValidatedFrame held = ValidatedFrame::from_bytes(frame->get_bytes());
-    if (const std::optional<ValidatedFrame> unsent =
-            accepts_aliases ? held : remove_destination_alias(moves_.tables, vm_.key.vni, held)) {
-      unsent->copy_addresses(frame->data());
-      batch.add_unsent_frames(frame->data(), frame->size);
-      batch.add_unsent_ages_ms((moves_.engine.now - frame->first_held_at) /
-                               std::chrono::milliseconds(1));
-    }
+    batch.add_unsent_frames(frame->data(), frame->size);
+    batch.add_unsent_ages_ms((moves_.engine.now - frame->first_held_at) /
+                             std::chrono::milliseconds(1));
     moves_.engine.hold_pool.free(frame);
   }
   for (const FragmentCache::Datagram& known : moves_.engine.fragments.get_datagrams(vm_.key)) {
@@ -87,19 +78,14 @@ bool Departure::may_send(wire::Ipv4Address host) const {
   if (host == 0 || host == moves_.get_address()) {
     return false;
   }
-  const Peer* peer = moves_.tables.find_peer(host);
-  if (uses_routes(peer)) {
+  if (uses_routes(moves_.tables.find_peer(host))) {
     return has_lease(host) || has_lease(0);
   }
-  // A host without routes follows the tables.
-  return peer->is_unmanaged() ? moves_.engine.now < sync_deadline_
-                              : sync_deadline_ == protocol::kNever;
+  // The tables say when every unmanaged host has acknowledged the arrival, or is relayed for.
+  return vm_.placement.get_listed().host != vm_.host || vm_.placement.pulls_unmanaged_frames();
 }
 
 void Departure::write_status(wire::TransferStatus& status) {
-  if (vm_.placement.get_listed().host == vm_.host) {
-    sync_deadline_ = std::min(sync_deadline_, moves_.engine.now + kSyncTimeout);
-  }
   outgoing_.report_drains(status);
   for (const auto& [mac, member] : vm_.network->vms) {
     if (!member->placement.is_settled()) {
@@ -156,11 +142,6 @@ void Departure::update_transfer() {
     // A drain can queue a too-big reply, which must be in the batch that reports the drain.
     write_status(*batch.mutable_status());
     for (const ReceiveQueue::Frame& frame : moves_.ports.take_queued_frames(*vm_.port)) {
-      // Release 0.3.0 would deliver it beside its own copy.
-      if (has_started() && !writer_.get_state().request().pairs_broadcasts() &&
-          moves_.find_flooding_host(vm_, frame.bytes, frame.sender) != 0) {
-        continue;
-      }
       wire::TransferBatch::ReceivedFrame& received = *batch.add_received_frames();
       received.set_data(frame.bytes.data(), frame.bytes.size());
       received.set_sender_mac(frame.sender);

@@ -37,8 +37,6 @@ class Departure {
   /// When the frames under the leases from before the departure are gone. Host 0 stands for all.
   std::map<wire::Ipv4Address, protocol::Time> lease_end_times_;
   protocol::Time port_deadline_ = protocol::kNever;
-  /// When every unmanaged host has had the time for a `sync` that knows of the arrival.
-  protocol::Time sync_deadline_ = protocol::kNever;
   unsigned pull_attempt_ = 0;
 };
 

@@ -31,13 +31,6 @@ bool is_same_location(const wire::VmLocation& location, const Vm& vm) {
   return location.epoch() == vm.placement.get_current().epoch && location.host() == vm.host;
 }
 
-bool uses_routes(const Peer* peer) {
-  return peer == nullptr ||
-         (!peer->is_unmanaged() &&
-          wire::has_capability(peer->get_capabilities().value_or(wire::kLocalCapabilities),
-                               wire::Capability::kRoutes));
-}
-
 wire::Ipv4Address MoveContext::get_old_host(const Vm& vm) const {
   const protocol::Location& location = vm.placement.get_current();
   const auto missed = missed_moves.find(vm.key);
@@ -98,8 +91,7 @@ wire::Ipv4Address MoveContext::find_flooding_host(const Vm& vm, wire::Bytes fram
 wire::Ipv4Address MoveContext::find_unmanaged_sender(const Vm& vm, wire::Bytes frame,
                                                      wire::MacAddress sender) const {
   const Vm* source = tables.find_vm({vm.key.vni, sender != 0 ? sender : wire::load_mac(&frame[6])});
-  return source != nullptr && source->peer != nullptr && source->peer->is_unmanaged() ? source->host
-                                                                                      : 0;
+  return source != nullptr && is_on_unmanaged_host(*source) ? source->host : 0;
 }
 
 void MoveContext::publish_event(wire::Ipv4Address sender, wire::MoveMessage message) {

@@ -41,9 +41,9 @@ wire::MoveMessage make_move_message(const Vm& vm, const Vm* source, unsigned att
 wire::MoveMessage make_location_message(VmKey vm, const protocol::Location& location);
 /// True if `location` has the epoch and host that this worker has for `vm`.
 bool is_same_location(const wire::VmLocation& location, const Vm& vm);
-/// False for an unmanaged host or one of release 0.2.0, whose frames need no grant. `peer` may be
-/// null.
-bool uses_routes(const Peer* peer);
+/// False for an unmanaged host, whose frames need no grant. `peer` may be null.
+inline bool uses_routes(const Peer* peer) { return peer == nullptr || !peer->is_unmanaged(); }
+inline bool is_on_unmanaged_host(const Vm& vm) { return !uses_routes(vm.peer); }
 
 /// What the parts of one worker's moves share: their view of the host, and their outbox.
 struct MoveContext {

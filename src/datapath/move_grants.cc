@@ -63,7 +63,7 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
   }
   if (Peer* peer = moves_.tables.find_peer(sender); !uses_routes(peer)) {
     // Unicast from an unmanaged host precedes the guest only as the second copy of a flood.
-    if (role == PortRole::kArmed && guest_state != GuestState::kAttached && peer->is_unmanaged()) {
+    if (role == PortRole::kArmed && guest_state != GuestState::kAttached) {
       if (!wire::is_multicast(wire::load_mac(frame.data()))) {
         moves_.shared.unicast_copies.record_flood(destination.key, frame, moves_.engine.now);
         peer->measure_unleased_round_trip();
@@ -72,7 +72,7 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
     }
     // An unmanaged host may not flood to the VM's new host yet.
     return !is_shared || role == PortRole::kCurrent ||
-           (role == PortRole::kDeparted && peer->is_unmanaged());
+           (role == PortRole::kDeparted && !placement.has_relay_host(address));
   }
   const wire::Grant& grant = get_grant(destination, source.key.mac);
   // The VM was on this port when it last settled.

@@ -44,7 +44,7 @@ bool may_have_taken_frames(const Peer& old_host, protocol::Time now) {
   }
   // An old host that knows of the move answers no lease request before it has told the sender.
   const protocol::Time used_at = old_host.has_held_frames() ? now : session.get_last_sent();
-  return uses_routes(&old_host) && session.get_newest_lease_reply() != protocol::kDistantPast &&
+  return session.get_newest_lease_reply() != protocol::kDistantPast &&
          session.get_newest_lease_reply() + kMissedHostTimeout > used_at;
 }
 
@@ -184,6 +184,7 @@ void Moves::on_vm_removed(Vm& vm) {
   if (!empty()) {
     changed_vnis_.insert(vm.key.vni);
   }
+  relay_.on_vm_removed(vm);
   ports_.erase(vm.key);
   moving_vms_.erase(vm.key);
 }
@@ -392,7 +393,7 @@ void Moves::dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& 
   }
   if (message.has_location_reply()) {
     notices_.on_reply(sender, message);
-    relay_.on_location_reply(sender, message);
+    unmanaged_senders_.on_location_reply(sender, message);
     // The guest has not arrived on its next host, so it has not run elsewhere since it ran here.
     const Vm* vm = moves_.tables.find_vm({message.vni(), message.vm().mac()});
     if (vm != nullptr && vm->host == moves_.get_address() &&
@@ -440,8 +441,7 @@ void Moves::update_moves() {
   if (engine.config.worker_index == 0) {
     notices_.send_notices();
   }
-  relay_.release_direct_frames();
-  unmanaged_senders_.send_requests();
+  unmanaged_senders_.update_streams();
   removed_ports_.expire_frames();
   for (auto& [key, port] : ports_) {
     port.update_moves();
@@ -471,7 +471,6 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) {
   backlog_token_.reset();
   request_update();
   unmanaged_senders_.save(saved);
-  relay_.save(saved);
   removed_ports_.save(saved);
   for (const auto& [key, move] : moves_.missed_moves) {
     state::MissedMove& saved_move = *saved.add_missed_moves();
@@ -500,7 +499,6 @@ void Moves::save(state::Engine& saved, HeldFrameCodec& codec) {
 void Moves::restore(const state::Engine& saved, HeldFrameCodec& codec) {
   load_record();
   unmanaged_senders_.restore(saved);
-  relay_.restore(saved);
   removed_ports_.restore(saved);
   for (const state::MissedMove& move : saved.missed_moves()) {
     const VmKey key = read_vm_key(move.key());

@@ -39,11 +39,12 @@ class Moves final : public VmListener, public MessageHandler {
   /// Returns MoveGrants::admits_frame(), and tells `sender` of a refusal.
   bool admit_frame(wire::Ipv4Address sender, const Vm& source, const Vm& destination,
                    wire::Bytes frame, bool is_shared);
-  /// For a frame that the rules allow to the moving `destination`. Returns false if it is to be
-  /// delivered now.
-  bool take_inbound_frame(const Vm& source, const Vm& destination, wire::Bytes frame) {
-    return source.peer != nullptr && source.peer->is_unmanaged() &&
-           unmanaged_senders_.take_frame(source.host, destination, frame);
+  /// For a frame that the rules allow to `destination`, which moves or has a relay host. Returns
+  /// false if it is to be delivered now.
+  bool take_inbound_frame(const Vm& source, const Vm& destination, wire::Bytes frame,
+                          bool is_relayed) {
+    return is_on_unmanaged_host(source) &&
+           unmanaged_senders_.take_frame(source.host, destination, frame, is_relayed);
   }
   /// `sender` takes `vm` to be elsewhere than this host does. Whichever knows less is told.
   /// `vm` may be null.

@@ -508,7 +508,8 @@ void Pipeline::deliver_released_frame(wire::Ipv4Address sender, VmKey destinatio
     gateway_sources.hold_frame(*tags.hold_queue, destination, frame);
     return;
   }
-  if (destination.is_moving && moves.take_inbound_frame(source, destination, frame)) [[unlikely]] {
+  if ((destination.is_moving || tags.may_have_relay) &&
+      moves.take_inbound_frame(source, destination, frame, tags.is_relayed)) [[unlikely]] {
     return;
   }
   // The guest's new host tells a late frame by the grant of its VM.
@@ -785,36 +786,26 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
                                   const Vm* source, const Vm* destination) {
   StaleEntryRelay& relay = moves.get_relay();
   Peer* peer = tables.find_peer(packet.source);
-  if (context.is_unmanaged) {
+  if (context.is_unmanaged || peer == nullptr) {
     return false;
   }
-  const bool has_port = destination != nullptr && destination->port != nullptr;
-  if (peer == nullptr && packet.format == wire::kOldFormat &&
-      relay.relay_frame(packet, header.vni, header.frame, has_port)) {
-    return true;
+  if (source != nullptr) {
+    return source->host == packet.source && responder.accepts(peer->get_inbound(), packet.format) &&
+           relay.relay_frame(packet, *source, destination, header.frame);
   }
-  if (peer != nullptr && peer->is_unmanaged()) {
-    if (!responder.accepts(peer->get_inbound(), packet.format)) {
-      return false;
-    }
-    return relay.relay_frame(packet, header.vni, header.frame, has_port) ||
-           (has_port && source != nullptr && source->host == packet.source &&
-            !relay.admit_frame(*source, *destination, header.frame, /*is_relayed=*/false));
-  }
-  const auto relayed = relay.decode_frame(packet.source, header.vni, header.frame);
-  if (!relayed) {
+  const StaleEntryRelay::RelayedFrame relayed =
+      peer->is_unmanaged() ? StaleEntryRelay::RelayedFrame()
+                           : relay.decode_frame(packet.source, header.vni, header.frame);
+  if (relayed.destinations.empty()) {
     return false;
   }
-  if (admit_peer_frame(tables.get_or_add_peer(packet.source), packet, header)) {
-    const ValidatedFrame frame = ValidatedFrame::from_bytes(
-        ports.copy_frame({header.frame, relayed->destination->key.mac, relayed->source->key.mac}));
+  if (admit_peer_frame(*peer, packet, header)) {
+    const ValidatedFrame frame = ValidatedFrame::from_bytes(ports.copy_frame(relayed.frame));
     InboundPacket original = packet;
-    original.source = relayed->source->host;
-    if (relay.admit_frame(*relayed->source, *relayed->destination, frame.bytes,
-                          /*is_relayed=*/true)) {
-      accept_frame(original, {}, *relayed->source, relayed->destination, frame);
-    } else {
-      ++context.counters[kDropLateAfterMove];
+    original.source = relayed.source->host;
+    for (const Vm* receiver : relayed.destinations) {
+      accept_frame(original, {.may_have_relay = true, .is_relayed = true}, *relayed.source,
+                   receiver, frame);
     }
   }
   return true;
@@ -824,15 +815,12 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
                                                            const wire::TunnelHeader& header,
                                                            Vm* source, Vm* destination) {
   SourceTags tags = {.option = header.tags};
-  if (!moves.get_relay().empty() &&
-      (source == nullptr || (source->peer != nullptr && source->peer->is_unmanaged())))
+  if (!moves.get_relay().empty() && (source == nullptr || is_on_unmanaged_host(*source)))
       [[unlikely]] {
     if (handle_relay_frame(packet, header, source, destination)) {
       return;
     }
-    if (source != nullptr && destination != nullptr) {
-      tags.hold_queue = moves.get_relay().find_hold_queue({destination->key, packet.source});
-    }
+    tags.may_have_relay = source != nullptr;
   }
   ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
   bool is_broadcast = wire::is_multicast(frame.destination);

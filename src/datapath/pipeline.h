@@ -20,8 +20,11 @@ struct SourceTags {
   /// For a frame that does not identify its VM: Policy::match_source() of each possible sender. All
   /// of them must be allowed.
   std::span<const Policy::RuleSet> possible_senders = {};
-  /// See GatewaySources::Verdict and StaleEntryRelay::find_hold_queue().
+  /// See GatewaySources::Verdict.
   HoldQueue* hold_queue = nullptr;
+  /// The frame is from an unmanaged host, and others may come through a StaleEntryRelay.
+  bool may_have_relay = false;
+  bool is_relayed = false;
 };
 
 class Pipeline final : private MoveForwarder {

@@ -11,7 +11,7 @@
 #include <mutex>
 
 #include "datapath/broadcast_copies.h"
-#include "datapath/relay_filter.h"
+#include "datapath/direct_senders.h"
 #include "datapath/retained_frames.h"
 #include "datapath/unicast_copies.h"
 #include "wire/move_message.h"
@@ -44,7 +44,7 @@ class SharedMoveState {
 
   BroadcastCopies broadcast_copies;
   UnicastCopies unicast_copies;
-  RelayFilter relay_filter;
+  DirectSenders direct_senders;
   RetainedFrames retained_frames;
 
  private:

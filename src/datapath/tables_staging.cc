@@ -68,7 +68,7 @@ bool Tables::stage_vm(const schema::Vm& entry) {
   Peer* peer = staged_peer != staged_->peers.end() ? staged_peer->second.get() : find_peer(host);
   // Any other VM has effects beyond its own entry.
   if (network == staged_->networks.end() || peer == nullptr || placement.is_moving() ||
-      entry.is_gateway() || entry.extra_macs_size() != 0 ||
+      placement.awaits_acknowledgements() || entry.is_gateway() || entry.extra_macs_size() != 0 ||
       entry.tags_size() > int{wire::kMaxTagCount}) {
     return false;
   }

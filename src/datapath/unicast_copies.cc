@@ -52,6 +52,12 @@ bool UnicastCopies::admit_direct_copy(VmKey vm, wire::Bytes frame, protocol::Tim
   return false;
 }
 
+bool UnicastCopies::has_single_copy(VmKey vm, wire::Bytes frame, protocol::Time arrived_at) {
+  const std::scoped_lock lock(mutex_);
+  const auto [copy, end] = pulled_copies_.equal_range({vm, hash_frame(frame)});
+  return copy != end && std::next(copy) == end && arrived_at - copy->second <= kMaxDirectCopyLag;
+}
+
 bool UnicastCopies::is_repeated_frame(VmKey vm, wire::Bytes frame) {
   const std::scoped_lock lock(mutex_);
   const auto [copy, end] = pulled_copies_.equal_range({vm, hash_frame(frame)});

@@ -22,6 +22,8 @@ class UnicastCopies {
   /// equal frames in this order too. `round_trip` is that to the host, and bounds a copy's lag.
   bool admit_direct_copy(VmKey vm, wire::Bytes frame, protocol::Time arrived_at,
                          protocol::Duration round_trip);
+  /// True if `frame` would be the second copy of just one that `vm` has got through its old host.
+  bool has_single_copy(VmKey vm, wire::Bytes frame, protocol::Time arrived_at);
   /// True if `vm` has got `frame` through its old host more than once, and no direct copy of it.
   bool is_repeated_frame(VmKey vm, wire::Bytes frame);
 

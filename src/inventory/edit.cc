@@ -38,6 +38,9 @@ void copy_placement(const schema::Vm& source, schema::Vm& vm) {
   vm.set_next_epoch(source.next_epoch());
   vm.set_run_epoch(source.run_epoch());
   *vm.mutable_former_host_addresses() = source.former_host_addresses();
+  vm.set_awaited_revision(source.awaited_revision());
+  vm.set_pulls_unmanaged_frames(source.pulls_unmanaged_frames());
+  *vm.mutable_relay_host_addresses() = source.relay_host_addresses();
   vm.clear_old_interface();
   vm.clear_old_port_type();
 }
@@ -85,6 +88,14 @@ std::string select_interface(const schema::Vm& vm, const HostEntry& host) {
   }
   return name;
 }
+
+enum class MoveKind : uint8_t {
+  kLive,
+  kCold,
+  /// An inventory file lists another host. That is a live move, unless the host is unmanaged: the
+  /// file then follows a migration that is over.
+  kListed,
+};
 
 class ChangePlanner {
  public:
@@ -314,7 +325,7 @@ class ChangePlanner {
         std::ranges::all_of(get_locations(*current), is_host_kept)) {
       copy_placement(*current, vm);
       erase_former_hosts(vm, std::not_fn(is_host_kept));
-      relocate_vm(*current, vm, host, /*is_cold=*/false);
+      relocate_vm(*current, vm, host, MoveKind::kListed);
     } else if (!recover_move(vm, host)) {
       // A lagging host may have an earlier location of this VNI and MAC, which must be superseded.
       vm.set_epoch(revision_);
@@ -379,7 +390,7 @@ class ChangePlanner {
     if (!move.is_cold() && current.host_address() == destination.host.address()) {
       check_device_kept(current, vm, destination.host);
     }
-    relocate_vm(current, vm, destination.host, move.is_cold());
+    relocate_vm(current, vm, destination.host, move.is_cold() ? MoveKind::kCold : MoveKind::kLive);
     write_vm(std::move(vm));
   }
 
@@ -391,7 +402,8 @@ class ChangePlanner {
 
   /// `vm` replaces `current`, and has its device on `destination`.
   void relocate_vm(const schema::Vm& current, schema::Vm& vm, const schema::Host& destination,
-                   bool is_cold) {
+                   MoveKind kind) {
+    const bool is_cold = kind == MoveKind::kCold;
     const bool is_moving = get_locations(vm).size() > 1;
     if (get_final_location(vm) == destination.address() && !(is_cold && is_moving)) {
       if (is_moving) {
@@ -407,9 +419,17 @@ class ChangePlanner {
     if (is_cold) {
       vm.set_run_epoch(revision_);
     }
-    // An unmanaged host cannot report the guest's arrival.
-    if (is_cold || is_cancellation || destination.unmanaged()) {
-      return set_single_location(vm, destination.address());
+    const schema::Host& listed_source = inventory_.find_host(vm.host_address())->host;
+    const schema::Host& source =
+        resolve_name(listed_hosts_, &listed_source, "host", listed_source.name(), vm);
+    const bool is_ordered = !source.unmanaged() && !destination.unmanaged();
+    if (is_cold || is_cancellation || (kind == MoveKind::kListed && destination.unmanaged())) {
+      set_single_location(vm, destination.address());
+      if (is_ordered && source.address() != destination.address() &&
+          !inventory_.list_unmanaged_members(vm.vni()).empty()) {
+        protocol::await_acknowledgements(vm, source.address(), revision_);
+      }
+      return;
     }
     if (is_moving) {
       reject_entry("vm", vm.name(),
@@ -417,9 +437,6 @@ class ChangePlanner {
                    "moving the VM to its old host with --force",
                    RequestError::kRetryLater);
     }
-    const schema::Host& source = inventory_.find_host(vm.host_address())->host;
-    const bool is_ordered =
-        !resolve_name(listed_hosts_, &source, "host", source.name(), vm).unmanaged();
     protocol::arm_move(vm, destination.address(), is_ordered, revision_);
     keep_old_device(current, vm);
     add_move(vm);

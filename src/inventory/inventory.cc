@@ -47,6 +47,7 @@ std::set<uint32_t> get_member_hosts(const schema::Vm& vm) {
   const auto locations = get_locations(vm);
   std::set<uint32_t> addresses(locations.begin(), locations.end());
   addresses.insert(vm.former_host_addresses().begin(), vm.former_host_addresses().end());
+  addresses.insert(vm.relay_host_addresses().begin(), vm.relay_host_addresses().end());
   return addresses;
 }
 
@@ -90,6 +91,7 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
   }
   for (const std::string& name : change.removed_hosts()) {
     const uint32_t address = hosts_.at(name).host.address();
+    end_relays(address, dirty_keys);
     dirty_keys.hosts.insert(address);
     hosts_by_address_.erase(address);
     exempt_addresses_.erase(address);
@@ -124,6 +126,9 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
   }
   for (const schema::Witness& witness : change.required_revisions()) {
     hosts_by_address_.at(witness.address())->required_revision = witness.required_revision();
+  }
+  for (const schema::Acknowledgement& entry : change.acknowledgements()) {
+    hosts_by_address_.at(entry.address())->acknowledged_revision = entry.revision();
   }
   for (const schema::Network& network : change.networks()) {
     schema::Network& stored = networks_[network.vni()].network;
@@ -210,14 +215,22 @@ void Inventory::record_taken_address(uint32_t host_address, const schema::TakenA
 }
 
 void Inventory::insert_vm(const schema::Vm& vm, DirtyKeys& dirty_keys) {
-  const schema::Vm& stored = vms_[vm.name()] = vm;
+  schema::Vm& stored = vms_[vm.name()] = vm;
+  for (const uint32_t address : vm.relay_host_addresses()) {
+    if (!hosts_by_address_.contains(address)) {
+      protocol::remove_relay_host(stored, address);
+    }
+  }
+  if (vm.awaited_revision() != 0) {
+    awaiting_vms_.insert(vm.name());
+  }
   NetworkEntry& network = networks_.at(vm.vni());
   network.vms_by_mac[vm.mac()] = &stored;
   extra_mac_count_ += vm.extra_macs_size();
   if (vm.is_gateway() || !vm.extra_macs().empty()) {
     network.vms_with_extra_addresses.insert(&stored);
   }
-  for (const uint32_t address : get_member_hosts(vm)) {
+  for (const uint32_t address : get_member_hosts(stored)) {
     ++network.port_counts[address];
     network.all_time_members.insert(address);
     hosts_by_address_.at(address)->vnis.insert(vm.vni());
@@ -251,6 +264,7 @@ void Inventory::erase_vm(const std::string& name, DirtyKeys& dirty_keys) {
     hosts_by_address_.at(address)->interfaces.erase(get_interface(vm, address));
   }
   retired_vms_.erase(name);
+  awaiting_vms_.erase(name);
   for (const uint32_t address : get_member_hosts(vm)) {
     HostEntry& host = *hosts_by_address_.at(address);
     if (--network.port_counts[address] == 0) {
@@ -260,6 +274,17 @@ void Inventory::erase_vm(const std::string& name, DirtyKeys& dirty_keys) {
   }
   dirty_keys.networks[vm.vni()].macs.insert(vm.mac());
   vms_.erase(entry);
+}
+
+void Inventory::end_relays(uint32_t address, DirtyKeys& dirty_keys) {
+  for (const std::string& name : std::vector(awaiting_vms_.begin(), awaiting_vms_.end())) {
+    if (std::ranges::count(vms_.at(name).relay_host_addresses(), address) != 0) {
+      schema::Vm vm = vms_.at(name);
+      protocol::remove_relay_host(vm, address);
+      erase_vm(name, dirty_keys);
+      insert_vm(vm, dirty_keys);
+    }
+  }
 }
 
 void Inventory::erase_network(uint32_t vni, DirtyKeys& dirty_keys) {
@@ -279,6 +304,11 @@ schema::InventoryChange Inventory::make_snapshot() const {
   for (const auto& [name, entry] : hosts_) {
     *snapshot.add_hosts() = entry.host;
     set_witness(*snapshot.add_required_revisions(), entry);
+    if (entry.acknowledged_revision != 0) {
+      schema::Acknowledgement& acknowledgement = *snapshot.add_acknowledgements();
+      acknowledgement.set_address(entry.host.address());
+      acknowledgement.set_revision(entry.acknowledged_revision);
+    }
   }
   for (const auto& [vni, entry] : networks_) {
     *snapshot.add_networks() = entry.network;
@@ -375,6 +405,18 @@ AddressSet Inventory::find_peers(const HostEntry& host) const {
   }
   peers.erase(host.host.address());
   return peers;
+}
+
+std::vector<const HostEntry*> Inventory::list_unmanaged_members(uint32_t vni) const {
+  std::vector<const HostEntry*> hosts;
+  if (const NetworkEntry* network = find_network(vni)) {
+    for (const auto& [address, port_count] : network->port_counts) {
+      if (const HostEntry* host = hosts_by_address_.at(address); host->host.unmanaged()) {
+        hosts.push_back(host);
+      }
+    }
+  }
+  return hosts;
 }
 
 Witnesses Inventory::find_witnesses(const HostEntry& host) const {

@@ -23,12 +23,15 @@ inline constexpr uint32_t kEveryUnusedVni = 0;
 
 struct HostEntry {
   schema::Host host;
-  /// The networks that have a port on the host, or a VM that has left it and has not settled.
+  /// The networks that have a port on the host, or a VM that has left it and has not settled,
+  /// or for which it relays.
   std::set<uint32_t> vnis;
   /// The VM that uses each TAP or adopted interface.
   absl::flat_hash_map<std::string, const schema::Vm*> interfaces;
   /// The revision of the last change to the host's networks, VMs or peers.
   uint64_t required_revision = 1;
+  /// See schema::Acknowledgement.
+  uint64_t acknowledged_revision = 0;
   /// See schema::Witness. A snapshot lacks them.
   std::vector<schema::TakenAddress> taken_addresses;
 };
@@ -92,6 +95,8 @@ class Inventory {
   AddressSet find_affected_hosts(const schema::InventoryChange& change) const;
   /// The other hosts that share a network with `host`.
   AddressSet find_peers(const HostEntry& host) const;
+  /// The unmanaged hosts that have the tables of the network `vni`, which may be unknown.
+  std::vector<const HostEntry*> list_unmanaged_members(uint32_t vni) const;
   /// `host` and up to four other managed hosts, each of which has `host` in its own list.
   Witnesses find_witnesses(const HostEntry& host) const;
   schema::WitnessList make_witness_list(const HostEntry& host) const;
@@ -106,6 +111,8 @@ class Inventory {
   const auto& get_moves() const { return moves_; }
   /// The VMs whose move is finished, and that have not settled.
   const auto& get_retired_vms() const { return retired_vms_; }
+  /// The VMs with an awaited_revision.
+  const auto& get_awaiting_vms() const { return awaiting_vms_; }
   const auto& get_quarantines() const { return quarantines_; }
   /// True if the host was removed or evicted, and not added again.
   bool is_former_host(const std::string& name) const { return former_host_names_.contains(name); }
@@ -126,6 +133,8 @@ class Inventory {
   void record_taken_address(uint32_t host_address, const schema::TakenAddress& address);
   void insert_vm(const schema::Vm& vm, DirtyKeys& dirty_keys);
   void erase_vm(const std::string& name, DirtyKeys& dirty_keys);
+  /// Takes the host at `address` from the relay hosts of every VM.
+  void end_relays(uint32_t address, DirtyKeys& dirty_keys);
   void erase_network(uint32_t vni, DirtyKeys& dirty_keys);
 
   uint64_t revision_ = 0;
@@ -141,6 +150,7 @@ class Inventory {
   absl::node_hash_map<std::string, schema::Vm> vms_;
   std::map<std::string, schema::Move> moves_;
   std::set<std::string> retired_vms_;
+  std::set<std::string> awaiting_vms_;
   std::map<uint32_t, schema::VniHistory> quarantines_;
   std::set<std::string> former_host_names_;
 };

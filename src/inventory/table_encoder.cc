@@ -113,6 +113,7 @@ TableEncoder::Fragment TableEncoder::encode_network(const NetworkEntry& network,
     }
     addresses.insert(locations.begin(), locations.end());
     addresses.insert(vm.former_host_addresses().begin(), vm.former_host_addresses().end());
+    addresses.insert(vm.relay_host_addresses().begin(), vm.relay_host_addresses().end());
   };
   if (dirty == nullptr || dirty->is_record_dirty) {
     *update.add_networks() = network.network;

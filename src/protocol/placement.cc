@@ -24,7 +24,10 @@ wire::VmLocation Location::to_message(wire::MacAddress mac) const {
 }
 
 Placement::Placement(const schema::Vm& entry)
-    : former_hosts_(entry.former_host_addresses().begin(), entry.former_host_addresses().end()) {
+    : awaits_acknowledgements_(entry.awaited_revision() != 0),
+      pulls_unmanaged_frames_(entry.pulls_unmanaged_frames()),
+      former_hosts_(entry.former_host_addresses().begin(), entry.former_host_addresses().end()),
+      relay_hosts_(entry.relay_host_addresses().begin(), entry.relay_host_addresses().end()) {
   listed_ = {to_epoch(entry.epoch()), entry.host_address()};
   if (is_unordered_move(entry)) {
     unordered_host_ = entry.next_host_address() | entry.previous_host_address();
@@ -46,6 +49,10 @@ bool Placement::is_plausible(const Location& location, uint64_t revision) const 
   return location.host != 0 &&
          (location.epoch > to_epoch(revision) || matches(next_) || matches(get_in_doubt()) ||
           (matches(listed_) && !former_hosts_.empty()));
+}
+
+bool Placement::has_relay_host(wire::Ipv4Address host) const {
+  return std::ranges::count(relay_hosts_, host) != 0;
 }
 
 bool Placement::has_port(wire::Ipv4Address host) const {

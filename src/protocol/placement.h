@@ -39,7 +39,7 @@ struct Location {
   /// Some host's tables list the VM as settled here, so `host` gives it shared broadcasts without a
   /// grant. A host that learns of a move this way knows that it was a cold one.
   bool is_settled = false;
-  /// The epoch of the VM's last cold move or addition. Release 0.3.0 sends 0.
+  /// The epoch of the VM's last cold move or addition.
   uint64_t run_epoch = 0;
 };
 
@@ -73,9 +73,25 @@ class Placement {
   Location get_in_doubt() const {
     return {next_.epoch - 1, listed_.host, 0, listed_.is_return, false, listed_.run_epoch};
   }
-  /// The other host of a move from an unmanaged host or of release 0.2.0, or 0. Such a move follows
-  /// the tables alone, and keeps no order.
+  /// The other host of a move from or to an unmanaged host, or 0. Such a move follows the tables
+  /// alone, and keeps no order.
   wire::Ipv4Address get_unordered_host() const { return unordered_host_; }
+
+  /// An unmanaged host may still send the VM's frames to an earlier host.
+  bool awaits_acknowledgements() const { return awaits_acknowledgements_; }
+  bool pulls_unmanaged_frames() const { return pulls_unmanaged_frames_; }
+  const std::vector<wire::Ipv4Address>& get_relay_hosts() const { return relay_hosts_; }
+  bool has_relay_host(wire::Ipv4Address host) const;
+  /// Only the oldest relay host passes on broadcasts, since a sender may flood to all. 0 if none.
+  wire::Ipv4Address get_broadcast_relay_host() const {
+    return relay_hosts_.empty() ? 0 : relay_hosts_.front();
+  }
+  /// Where relayed frames go. The previous host keeps that role until it relays itself.
+  wire::Ipv4Address get_relay_target() const {
+    return listed_.previous_host == 0 || has_relay_host(listed_.previous_host)
+               ? listed_.host
+               : listed_.previous_host;
+  }
 
   /// Every host has saved the location, so routes need no grant.
   bool is_settled() const {
@@ -111,7 +127,10 @@ class Placement {
   Location listed_;
   Location next_;
   wire::Ipv4Address unordered_host_ = 0;
+  bool awaits_acknowledgements_ = false;
+  bool pulls_unmanaged_frames_ = false;
   std::vector<wire::Ipv4Address> former_hosts_;
+  std::vector<wire::Ipv4Address> relay_hosts_;
 };
 
 }  // namespace overlay::protocol

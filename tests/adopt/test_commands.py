@@ -72,8 +72,7 @@ def test_import_of_every_host_gives_the_fleets_inventory(lab):
         for vm in lab.info["vms"].values()}
 
 
-def test_repeated_sync_follows_the_controllers_inventory(lab):
-    lab.start_command("h1", PROGRAM, "sync", "--host", "h1", "--interval", "0.1")
+def test_the_agent_follows_the_controllers_inventory(lab):
     mac = "02:00:00:00:09:09"
     lab.run_overlayctl("vm", "add", "new", "--network", "n0", "--host", "h2", "--mac", mac)
     address = lab.info["hosts"]["h2"]["address"]

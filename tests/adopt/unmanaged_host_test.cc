@@ -6,7 +6,7 @@
 #include <net/if.h>
 #include <sys/ioctl.h>
 
-#include "adopt/fdb_sync.h"
+#include "adopt/host_sync.h"
 #include "adopt/import.h"
 #include "adopt/preconditions.h"
 #include "adopt/uplink_check.h"
@@ -65,10 +65,11 @@ class UnmanagedHostTest : public PrivateNetworkTest {
   }
 
   /// Applies the plan, checks that nothing is left to do, and returns the plan as text.
-  std::vector<std::string> run_sync(const HostView& view) {
-    const std::vector<FdbChange> changes = plan_fdb_changes(view, read_networks()).changes;
+  std::vector<std::string> run_sync(const HostView& view, bool is_forced = false) {
+    const std::vector<FdbChange> changes =
+        plan_fdb_changes(view, read_networks(), is_forced).changes;
     apply_fdb_changes(netlink_, changes);
-    EXPECT_THAT(plan_fdb_changes(view, read_networks()).changes, IsEmpty());
+    EXPECT_THAT(plan_fdb_changes(view, read_networks(), is_forced).changes, IsEmpty());
     std::vector<std::string> lines;
     std::ranges::transform(changes, std::back_inserter(lines), format_fdb_change);
     return lines;
@@ -83,13 +84,15 @@ class UnmanagedHostTest : public PrivateNetworkTest {
 
   /// The view of a controller's inventory, in which the VM `name` has these addresses.
   HostView build_moving_view(const std::string& remote_vms, const std::string& name,
-                             uint32_t host_address, uint32_t next_host_address) {
+                             uint32_t host_address, uint32_t next_host_address,
+                             uint32_t previous_host_address = 0) {
     schema::InventorySpec spec = parse_fleet(local_vm_ + remote_vms);
     for (schema::VmSpec& entry : *spec.mutable_vms()) {
       if (entry.vm().name() == name) {
         entry.set_host("east");
         entry.mutable_vm()->set_host_address(host_address);
         entry.mutable_vm()->set_next_host_address(next_host_address);
+        entry.mutable_vm()->set_previous_host_address(previous_host_address);
       }
     }
     return build_host_view(spec, "local");
@@ -164,20 +167,66 @@ TEST_F(UnmanagedHostTest, MetadataDeviceIsRefused) {
               ThrowsMessage<std::runtime_error>(HasSubstr("shared uses external")));
 }
 
-TEST_F(UnmanagedHostTest, SyncFollowsAdditionMoveAndRemoval) {
-  EXPECT_THAT(run_sync(build_view(format_vm("db", "east", 2))),
+TEST_F(UnmanagedHostTest, ForcedSyncFollowsAdditionMoveAndRemoval) {
+  EXPECT_THAT(run_sync(build_view(format_vm("db", "east", 2)), /*is_forced=*/true),
               ElementsAre("fdb replace 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.2",
-                          "fdb replace 02:00:00:00:00:02 dev vx7 master static sticky",
+                          "fdb replace 02:00:00:00:00:02 dev vx7 master static",
                           "fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.2"));
-  EXPECT_THAT(run_sync(build_view(format_vm("db", "west", 2))),
+  EXPECT_THAT(run_sync(build_view(format_vm("db", "west", 2)), /*is_forced=*/true),
               ElementsAre("fdb replace 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.3",
                           "fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.3",
                           "fdb del 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.2"));
   EXPECT_THAT(
-      run_sync(build_view("")),
+      run_sync(build_view(""), /*is_forced=*/true),
       UnorderedElementsAre("fdb del 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.3",
-                           "fdb del 02:00:00:00:00:02 dev vx7 master static sticky",
+                           "fdb del 02:00:00:00:00:02 dev vx7 master static",
                            "fdb del 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.3"));
+}
+
+TEST_F(UnmanagedHostTest, SyncRemovesOnlyTheFloodDestinationsThatItHasAdded) {
+  run_shell("bridge fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.3");
+  HostSync sync({});
+  sync.apply_view(build_view(format_vm("db", "east", 2) + format_vm("mail", "west", 3)));
+  run_shell("test $(bridge fdb show dev vx7 | grep -c ^00:00:00:00:00:00) = 2");
+  sync.apply_view(build_view(""));
+  run_shell(R"sh(test "$(bridge fdb show dev vx7 | grep ' dst ' | cut -d' ' -f1-3)" = \
+                 "00:00:00:00:00:00 dst 192.0.2.3")sh");
+}
+
+TEST_F(UnmanagedHostTest, SyncWritesNoPermanentEntryForAVmOnAnUnmanagedHost) {
+  HostView view = build_view(format_vm("db", "east", 2));
+  run_sync(view);
+  view.managed_addresses.erase(kEast);
+  EXPECT_THAT(run_sync(view),
+              ElementsAre("fdb del 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.2",
+                          "fdb del 02:00:00:00:00:02 dev vx7 master static"));
+}
+
+TEST_F(UnmanagedHostTest, SyncUnpinsTheEntriesOfRelease040) {
+  run_shell(R"(
+    bridge fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.2
+    bridge fdb add 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.3
+    bridge fdb add 02:00:00:00:00:02 dev vx7 master static sticky)");
+  HostView view = build_view(format_vm("db", "east", 2));
+  view.managed_addresses.erase(kWest);
+  EXPECT_THAT(run_sync(view),
+              ElementsAre("fdb replace 02:00:00:00:00:02 dev vx7 self permanent dst 192.0.2.2",
+                          "fdb replace 02:00:00:00:00:02 dev vx7 master static"));
+}
+
+TEST_F(UnmanagedHostTest, SyncDoesNotUndoWhatTheKernelHasLearnedFromAnUnmanagedHost) {
+  run_shell("ip link set vx7 type vxlan learning");
+  HostView view = build_view(format_vm("db", "east", 2));
+  view.managed_addresses.clear();
+  run_sync(view);
+  for (const bool is_forced : {false, true}) {
+    run_shell(R"(
+      bridge fdb replace 02:00:00:00:00:02 dev vx7 self dynamic extern_learn dst 192.0.2.3)");
+    EXPECT_THAT(run_sync(view, is_forced), ElementsAre(HasSubstr("fdb del 02:00:00:00:00:02")));
+    run_shell("bridge fdb add 02:00:00:00:00:02 dev vx7 self dynamic dst 192.0.2.3");
+    EXPECT_THAT(run_sync(view, is_forced), IsEmpty());
+    run_shell("bridge fdb del 02:00:00:00:00:02 dev vx7 self");
+  }
 }
 
 TEST_F(UnmanagedHostTest, SyncPinsALocalVmOnlyToAPortWithItsAddress) {
@@ -187,7 +236,7 @@ TEST_F(UnmanagedHostTest, SyncPinsALocalVmOnlyToAPortWithItsAddress) {
               ElementsAre("fdb del 02:00:00:00:00:01 dev vnet0 master static sticky"));
   run_shell("ip link set vnet0 address fe:00:00:00:00:01");
   EXPECT_THAT(run_sync(build_view("")),
-              ElementsAre("fdb replace 02:00:00:00:00:01 dev vnet0 master static sticky"));
+              ElementsAre("fdb replace 02:00:00:00:00:01 dev vnet0 master static"));
 }
 
 TEST_F(UnmanagedHostTest, SyncKeepsTheEntryOfARunningGuestUntilItsArrivalIsReported) {
@@ -195,20 +244,24 @@ TEST_F(UnmanagedHostTest, SyncKeepsTheEntryOfARunningGuestUntilItsArrivalIsRepor
   run_shell("ip link set vnet0 address fe:00:00:00:00:01");
   const HostView file_view = build_moving_view("", "web", 0, 0);
   for (const HostView& view : {build_moving_view("", "web", kLocal, kEast), file_view}) {
-    run_sync(build_view(""));
+    run_shell(R"(
+      bridge fdb del 02:00:00:00:00:01 dev vx7 self || :
+      bridge fdb del 00:00:00:00:00:00 dev vx7 self || :
+      bridge fdb replace 02:00:00:00:00:01 dev vnet0 master static sticky)");
     EXPECT_THAT(run_sync(view),
                 ElementsAre("fdb replace 02:00:00:00:00:01 dev vx7 self permanent dst 192.0.2.2",
                             "fdb replace 02:00:00:00:00:01 dev vnet0 master static",
                             "fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.2"));
   }
-  EXPECT_THAT(run_sync(build_moving_view("", "web", kEast, 0)),
-              ElementsAre("fdb replace 02:00:00:00:00:01 dev vx7 master static sticky"));
+  EXPECT_THAT(run_sync(build_moving_view("", "web", kEast, 0, kLocal)),
+              ElementsAre("fdb replace 02:00:00:00:00:01 dev vx7 master static"));
 }
 
-TEST_F(UnmanagedHostTest, SyncLeadsToTheOldHostOfAnArmedMove) {
+TEST_F(UnmanagedHostTest, SyncLeadsToTheOldHostOfAnArmedMoveAndFloodsToBoth) {
   const std::string database = format_vm("db", "west", 2);
   run_sync(build_view(database));
-  EXPECT_THAT(run_sync(build_moving_view(database, "db", kWest, kEast)), IsEmpty());
+  EXPECT_THAT(run_sync(build_moving_view(database, "db", kWest, kEast)),
+              ElementsAre("fdb append 00:00:00:00:00:00 dev vx7 self permanent dst 192.0.2.2"));
 }
 
 TEST_F(UnmanagedHostTest, SyncRemovesLearnedEntriesThatLeadToNoUserOfTheirAddress) {

@@ -118,6 +118,17 @@ class UnmanagedPeer : public ArmedMove {
     migrate_guest();
     advance_time(50ms);
     ASSERT_TRUE(protocol::advance_move(entry, {get_progress()}));
+    protocol::await_acknowledgements(entry, get_address(kOldHost), revision + 1);
+    fleet.apply_tables(make_update());
+  }
+
+  void advance_relay(const protocol::RelayEvidence& evidence) {
+    ASSERT_TRUE(protocol::advance_relay(entry, evidence));
+    fleet.apply_tables(make_update());
+  }
+
+  void finish_move() {
+    ASSERT_TRUE(protocol::advance_move(entry, {get_progress()}));
     fleet.apply_tables(make_update());
   }
 
@@ -162,36 +173,61 @@ class UnmanagedPeer : public ArmedMove {
   KernelLink new_link{fleet, kNewHost, kPeerHost};
 };
 
-TEST_F(UnmanagedPeer, TheOldHostPassesOnItsFramesForOneSyncInterval) {
+TEST_F(UnmanagedPeer, TheOldHostPassesOnItsFramesUntilItHasAcknowledged) {
   record_arrival();
-  advance_time(5500ms);
+  advance_time(20s);
   send_stream(new_port.mac, {kOldHost});
   send_stream(wire::kBroadcastMac, {kOldHost});
-  advance_time(1s);
+  EXPECT_EQ(get_progress(), schema::MOVE_PROGRESS_ARRIVED);
+  advance_relay({.is_acknowledged = true});
+  advance_time(100ms);
   expect_all_delivered();
   EXPECT_GE(get_progress(), schema::MOVE_PROGRESS_RETIRED);
 }
 
-TEST_F(UnmanagedPeer, AStreamThroughTheOldHostContinuesAcrossItsRetirement) {
-  record_arrival();
-  advance_time(5800ms);
-  for (int round = 0; round < 20; ++round) {
-    send_stream(new_port.mac, {kOldHost});
+TEST_F(UnmanagedPeer, AGrantForItsIdleOverlaydRetiresNoHost) {
+  fleet.get_host(kPeerHost).is_paused = false;
+  for (const int host : {kOldHost, kNewHost}) {
+    fleet.get_link(host, kPeerHost).filter = nullptr;
   }
-  ASSERT_TRUE(protocol::advance_move(entry, {get_progress()}));
-  fleet.apply_tables(make_update());
+  record_arrival();
+  advance_time(5s);
   send_stream(new_port.mac, {kOldHost});
   advance_time(100ms);
   expect_all_delivered();
+  EXPECT_EQ(get_progress(), schema::MOVE_PROGRESS_ARRIVED);
 }
+
+class StreamAcrossRetirement : public UnmanagedPeer, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(StreamAcrossRetirement, ContinuesThroughTheOldHost) {
+  const wire::MacAddress destination = GetParam() ? wire::kBroadcastMac : new_port.mac;
+  record_arrival();
+  advance_time(5800ms);
+  send_stream(destination, {kOldHost});
+  advance_relay({.has_timed_out = true});
+  send_stream(destination, {kOldHost});
+  advance_relay({.is_applied = true});
+  for (int round = 0; round < 4; ++round) {
+    send_stream(destination, {kOldHost});
+  }
+  finish_move();
+  send_stream(destination, {kOldHost});
+  advance_time(100ms);
+  expect_all_delivered();
+}
+
+INSTANTIATE_TEST_SUITE_P(IsBroadcast, StreamAcrossRetirement, ::testing::Bool());
 
 class RetiredOldHost : public UnmanagedPeer {
  protected:
   RetiredOldHost() {
     record_arrival();
-    advance_time(7s);
-    EXPECT_TRUE(protocol::advance_move(entry, {get_progress()}));
-    fleet.apply_tables(make_update());
+    advance_time(6s);
+    advance_relay({.has_timed_out = true});
+    advance_relay({.is_applied = true});
+    advance_time(100ms);
+    finish_move();
     advance_time(10s);
   }
 
@@ -255,25 +291,34 @@ TEST_F(RetiredOldHost, TheRelayContinuesAfterAHandoverOfEitherHost) {
   expect_all_delivered();
 }
 
-TEST_F(RetiredOldHost, TheRelayContinuesIfTheTablesLoseTheOtherHosts) {
-  const auto remove_hosts = [&](int host, const std::vector<int>& removed_hosts) {
-    schema::TableUpdate update;
-    update.set_revision(revision);
-    for (const int removed_host : removed_hosts) {
-      update.add_removed_hosts(get_address(removed_host));
-    }
-    if (host == kOldHost) {
-      update.add_removed_networks(kVni);
-    }
-    fleet.get_engine(host).apply_tables(update);
-  };
-  remove_hosts(kOldHost, {kPeerHost, kNewHost});
-  remove_hosts(kNewHost, {kOldHost});
+TEST_F(RetiredOldHost, TheRelayContinuesAfterARestartOfEitherHost) {
+  for (const int host : {kOldHost, kNewHost}) {
+    fleet.restart_host(host);
+    fleet.set_stage(host, STAGE_LEGACY);
+    advance_time(100ms);
+    send_stream(new_port.mac, {kOldHost});
+    advance_time(100ms);
+  }
+  expect_all_delivered();
+}
+
+TEST_F(RetiredOldHost, TheRelayEndsWithTheAcknowledgement) {
+  advance_relay({.is_acknowledged = true});
   send_stream(new_port.mac, {kOldHost});
-  advance_time(1s);
-  remove_hosts(kNewHost, {kOldHost});
-  send_stream(new_port.mac, {kOldHost});
-  advance_time(1s);
+  send_stream(wire::kBroadcastMac, {kOldHost});
+  advance_time(100ms);
+  EXPECT_THAT(new_port.received_frames, IsEmpty());
+}
+
+TEST_F(RetiredOldHost, ABroadcastArrivesOnceWhicheverHostsItIsFloodedTo) {
+  set_relay_delay(3ms);
+  send_stream(wire::kBroadcastMac, {kOldHost});
+  send_stream(wire::kBroadcastMac, {kOldHost, kNewHost});
+  send_stream(wire::kBroadcastMac, {kOldHost, kNewHost});
+  fleet.hand_over(kNewHost);
+  send_stream(wire::kBroadcastMac, {kOldHost, kNewHost});
+  send_stream(wire::kBroadcastMac, {kNewHost});
+  advance_time(100ms);
   expect_all_delivered();
 }
 
@@ -303,16 +348,15 @@ TEST_F(RetiredOldHost, FloodedFramesArriveOnce) {
   expect_all_delivered();
 }
 
-TEST_F(RetiredOldHost, DirectCopyThatFollowsTheRelayedOneIsDiscarded) {
+TEST_F(RetiredOldHost, TwoIdenticalFramesBothArriveIfTheEntryChangesBetweenThem) {
   send_stream(new_port.mac, {kOldHost});
   advance_time(100ms);
-  expect_all_delivered();
   send_from_kernel(new_port.mac, {kOldHost});
   advance_time(2ms);
-  expect_all_delivered();
-  Datagram copy = encapsulate_frame(kPeerHost, kNewHost, kVxlan, kVni, sent_frames.back());
-  copy.source_port = kKernelPort;
-  fleet.inject_datagram(copy);
+  sent_frames.push_back(sent_frames.back());
+  Datagram second = encapsulate_frame(kPeerHost, kNewHost, kVxlan, kVni, sent_frames.back());
+  second.source_port = kKernelPort;
+  fleet.inject_datagram(second);
   advance_time(100ms);
   expect_all_delivered();
 }
@@ -327,9 +371,7 @@ TEST_F(RetiredOldHost, FramesWithForeignSourceAddressesAreDropped) {
     fleet.inject_datagram(datagram);
   }
   advance_time(100ms);
-  // The old host drops the address of a managed host's VM, and relays the unknown one.
-  EXPECT_EQ(fleet.get_counter(kOldHost, datapath::kDropUnknownSource), 1);
-  EXPECT_EQ(fleet.get_counter(kNewHost, datapath::kDropUnknownSource), 1);
+  EXPECT_EQ(fleet.get_counter(kOldHost, datapath::kDropUnknownSource), 2);
   EXPECT_THAT(new_port.received_frames, IsEmpty());
 }
 

@@ -24,13 +24,14 @@ endfunction()
 
 foreach(name contract-with-blocked-port rollback-with-blocked-port exempt-gateway
     demo faults upgrade adopt adopt-two-hosts control-faults restore-barriers tenants vlan-ecn
-    evacuate move-paused-bystander dead-paths adopted-tenants lease-release preflight)
+    evacuate move-beside-unmanaged-sender move-paused-bystander dead-paths adopted-tenants lease-release preflight)
   add_scenario_test(${name})
 endforeach()
 foreach(name host-faults downgrade underlay-faults mtu forgery random-faults size-faults move-faults
     move-outages upgrade-faults delay-jumps long-delay restart-races random-tenants random-builds
     switch-overflows-hold lossy-switch-overflows-hold
     random-adoption mixed-faults receiver-restarts crash-after-move stale-after-move
+    move-beside-host-without-agent
     move-controller-outage move-paused-peer move-dead-bystander move-dead-old-host move-dead-path
     slow-controller-link hand-back-after-reboot hand-back-cut-peer adopt-paused-receiver endurance)
   add_scenario_test(${name} EXTENDED)

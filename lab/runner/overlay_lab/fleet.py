@@ -26,6 +26,7 @@ class Host:
     build: str
     release: Release
     present: bool = True
+    has_agent: bool = True
 
 
 class Fleet:
@@ -71,6 +72,7 @@ class Fleet:
                 host.build = override.build or host.build
                 host.release = override.release or host.release
                 host.present = host.present if override.present is None else override.present
+                host.has_agent = host.has_agent if override.agent is None else override.agent
 
     def _generate_tenants(self, generator: random.Random) -> None:
         table = self.table

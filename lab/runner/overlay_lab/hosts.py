@@ -23,6 +23,7 @@ from .toml_writer import format_table
 
 FAKETIME_LIBRARY = Path(
     f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1")
+AGENT_CHECK_INTERVAL_S = 60
 EXIT_BUILD_REFUSED = 3
 EXIT_HANDOVER_REFUSED = 4
 KERNEL_VXLAN_RECEIVE_PORT = 14789
@@ -42,6 +43,7 @@ class HostNode(Node):
         self.files = HostFiles(host.name)
         self.is_unmanaged = host.build == "stock"
         self.build = "overlayd" if self.is_unmanaged else host.build
+        self.agent: Process | None = None
         self._is_changing_owner = False
         self._is_recorded_down = not self.is_unmanaged
         self._clock_offset_s = 0.0
@@ -54,10 +56,14 @@ class HostNode(Node):
         if has_fake_clock:
             self._install_fake_clock()
 
+    def _list_endpoints(self) -> list[str]:
+        endpoints = [f"{address}:{CONTROLLER_PORT}"
+                     for address in self.environment.fleet.controllers.values()]
+        rotation = self.host.index % len(endpoints)
+        return endpoints[rotation:] + endpoints[:rotation]
+
     def _format_config(self, state_directory: Path) -> str:
         fleet, credentials = self.environment.fleet, self.files.credentials_directory
-        endpoints = [f"{address}:{CONTROLLER_PORT}" for address in fleet.controllers.values()]
-        rotation = self.host.index % len(endpoints)
         return "".join([
             format_table({
                 "name": self.name, "address": self.host.address,
@@ -68,7 +74,7 @@ class HostNode(Node):
                 "workers": fleet.table.workers, "busy_poll_us": fleet.table.busy_poll_us,
                 "coalesce_us": fleet.table.coalesce_us}),
             format_table({
-                "endpoints": endpoints[rotation:] + endpoints[:rotation],
+                "endpoints": self._list_endpoints(),
                 "server_name": "overlay-controller", "ca_file": credentials / "ca.pem",
                 "certificate_file": credentials / "certificate.pem",
                 "key_file": credentials / "key.pem"}, "[controller]"),
@@ -148,6 +154,17 @@ class HostNode(Node):
         ready_ns = await self.process.wait_until_ready()
         if self._is_recorded_down:
             self.record_live(ready_ns, started_ns=started_ns)
+
+    async def start_agent(self) -> None:
+        """It runs for good, also while the host is adopted. The lab's devices have no other source
+        of forwarding entries, which is what --force is for."""
+        self.agent = self.environment.supervisor.start_process(
+            f"{self.name}-agent",
+            [self.environment.get_program("overlay-adopt", "current"), "sync", "--host", self.name,
+             "--interval", str(AGENT_CHECK_INTERVAL_S), "--force",
+             "--credentials", self.files.credentials_directory,
+             "--controller", ",".join(self._list_endpoints())], self.name)
+        await self.agent.wait_until_ready()
 
     async def stop(self, cause: str) -> None:
         self._record_down(cause)

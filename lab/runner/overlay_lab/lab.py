@@ -21,6 +21,8 @@ from .nodes import Node
 from .processes import CommandResult, run_command
 from .traffic import Traffic
 
+AGENT_POLL_INTERVAL_S = 0.05
+AGENT_TIMEOUT_S = 60
 DISK_SAMPLE_INTERVAL_S = 0.25
 HOST_DISK_MIB = 32
 MAX_SAVED_STATUSES = 32
@@ -89,18 +91,40 @@ class Lab:
     async def start_hosts(self, names: list[str]) -> None:
         hosts = self.get_local_hosts(names)
         await gather_all(host.start() for host in hosts)
-        await self.synchronize_unmanaged_hosts()
+        await gather_all(host.start_agent() for host in hosts if host.is_unmanaged
+                         and host.release == "current" and host.host.has_agent)
+        await self._run_sync(host for host in hosts if host.is_unmanaged and host.agent is None)
         for host in hosts:
             if host.is_unmanaged:
                 host.record_live()
         await self.traffic.watch_events([host.name for host in hosts])
 
     async def synchronize_unmanaged_hosts(self) -> None:
-        """Programs the forwarding entries of this machine's unmanaged hosts."""
+        """Returns once this machine's unmanaged hosts have the inventory's forwarding entries."""
+        hosts = [host for host in self.hosts.values()
+                 if host.is_unmanaged and self.inventory.hosts[host.name].present]
+        await self._run_sync(host for host in hosts if host.agent is None)
+        await self._wait_for_agents({host.name for host in hosts if host.agent is not None})
+
+    async def _run_sync(self, hosts: Iterable[HostNode]) -> None:
         for result in await gather_all(
-                self.run_overlay_adopt(host, "sync") for host in self.hosts.values()
-                if host.is_unmanaged and self.inventory.hosts[host.name].present):
+                self.run_overlay_adopt(host, "sync", "--force") for host in hosts):
             result.require_success()
+
+    async def _wait_for_agents(self, names: set[str]) -> None:
+        """`overlayctl --wait` skips an agent that is between two controllers."""
+        deadline_s = time.monotonic() + AGENT_TIMEOUT_S
+        revision = None
+        while names:
+            status = json.loads(await self.control_plane.check_overlayctl("status", "--json"))
+            revision = revision or int(status["revision"])
+            names = {host["name"] for host in status["hosts"]
+                     if host["name"] in names and not host["is_managed"] and not (
+                         host["is_agent_connected"] and int(host["applied_revision"]) >= revision)}
+            if names and time.monotonic() > deadline_s:
+                raise LabError(f"the agent of {min(names)} has not applied revision {revision} "
+                               f"after {AGENT_TIMEOUT_S} s")
+            await asyncio.sleep(AGENT_POLL_INTERVAL_S if names else 0)
 
     async def run_overlay_adopt(self, host: HostNode, command: str, *options: str) -> CommandResult:
         result = await run_command(
@@ -148,3 +172,7 @@ class Lab:
             if node.process is not None:
                 node.process.is_exit_expected = True
                 node.process.send_signal(signal.SIGKILL)
+        for host in self.hosts.values():
+            if host.agent is not None:
+                host.agent.is_exit_expected = True
+                host.agent.send_signal(signal.SIGKILL)

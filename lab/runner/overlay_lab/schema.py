@@ -86,6 +86,8 @@ class HostsTable:
     build: InitialBuild | None = None
     release: Release | None = None
     present: bool | None = None
+    # False: a stock host runs a single `overlay-adopt sync` after each change of the inventory.
+    agent: bool | None = None
 
 
 @dataclass

@@ -1,0 +1,263 @@
+#include "adopt/agent.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include <random>
+
+#include "adopt/adoption.h"
+#include "adopt/refusal_error.h"
+#include "common/system_error.h"
+#include "wire/format.h"
+
+namespace overlay::adopt {
+namespace {
+
+/// Creating a guest's devices is a burst of changes, and each check lists all devices.
+constexpr auto kDeviceChangeDelay = std::chrono::milliseconds(100);
+
+std::set<uint32_t> list_device_vnis() {
+  std::set<uint32_t> vnis;
+  for (const Link& link : Netlink().list_links()) {
+    if (link.vxlan) {
+      vnis.insert(link.vxlan->vni);
+    }
+  }
+  return vnis;
+}
+
+/// Returns if another attempt or replica may succeed.
+void check_close_status(const grpc::Status& status) {
+  switch (status.error_code()) {
+    case grpc::NOT_FOUND:
+      throw common::InputError(status.error_message());
+    case grpc::PERMISSION_DENIED:
+    case grpc::FAILED_PRECONDITION:
+    case grpc::DATA_LOSS:
+      throw RefusalError(status.error_message());
+    case grpc::INVALID_ARGUMENT:
+    case grpc::UNIMPLEMENTED:
+      throw std::runtime_error(fmt::format("{}; a controller must run release " OVERLAY_VERSION
+                                           " or later",
+                                           status.error_message()));
+    default:
+      return;
+  }
+}
+
+}  // namespace
+
+Agent::Agent(std::string host_name, daemon::ControllerConfig controller, SyncOptions options,
+             schema::AgentMode mode)
+    : host_name_(std::move(host_name)),
+      controller_(std::move(controller)),
+      options_(options),
+      mode_(mode),
+      incarnation_(std::random_device()()),
+      announced_vnis_(list_device_vnis()),
+      event_descriptor_(
+          common::check_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an eventfd")),
+      client_(controller_, make_hello(),
+              {.on_joined = [](const std::string&) {},
+               .on_message =
+                   [this](schema::ControllerMessage message) { push_event(std::move(message)); },
+               .on_closed =
+                   [this](const std::string& endpoint, const grpc::Status& status) {
+                     push_event(grpc::Status(status.error_code(),
+                                             endpoint + ": " + status.error_message()));
+                   }}) {}
+
+schema::Hello Agent::make_hello() {
+  schema::Hello hello;
+  hello.set_api_version(1);
+  hello.set_agent_mode(mode_);
+  hello.set_host_name(host_name_);
+  hello.set_incarnation(incarnation_);
+  hello.set_software_version(OVERLAY_VERSION);
+  hello.set_generation(wire::kGeneration);
+  hello.set_table_revision(tables_.get_revision());
+  hello.mutable_saved_assignment()->set_generation(wire::kGeneration);
+  hello.mutable_saved_assignment()->set_revision_history_id(history_id_);
+  for (const uint32_t vni : announced_vnis_) {
+    hello.add_networks()->set_vni(vni);
+  }
+  return hello;
+}
+
+void Agent::push_event(Event event) {
+  const std::scoped_lock lock(mutex_);
+  events_.push_back(std::move(event));
+  eventfd_write(event_descriptor_.get(), 1);
+}
+
+void Agent::wait_for_events(Clock::time_point deadline, bool follows_devices) {
+  std::array<pollfd, 3> descriptors = {{{event_descriptor_.get(), POLLIN, 0},
+                                        {link_monitor_.get_descriptor(), POLLIN, 0},
+                                        {fdb_monitor_.get_descriptor(), POLLIN, 0}}};
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  poll(descriptors.data(), follows_devices ? descriptors.size() : 1,
+       static_cast<int>(std::clamp<int64_t>(timeout.count(), 0, INT_MAX)));
+}
+
+bool Agent::apply_events() {
+  std::unique_lock lock(mutex_);
+  eventfd_t count = 0;
+  eventfd_read(event_descriptor_.get(), &count);
+  const std::vector<Event> events = std::exchange(events_, {});
+  lock.unlock();
+
+  bool has_changed = false;
+  for (const Event& event : events) {
+    if (const auto* status = std::get_if<grpc::Status>(&event)) {
+      are_tables_current_ = false;
+      close_status_ = *status;
+      if (status->ok()) {
+        break;
+      }
+      continue;
+    }
+    const auto& message = std::get<schema::ControllerMessage>(event);
+    if (message.has_assignment()) {
+      history_id_ = message.assignment().revision_history_id();
+    }
+    if (!message.has_tables()) {
+      continue;
+    }
+    if (message.tables().is_snapshot()) {
+      known_vnis_.clear();
+    }
+    for (const schema::Network& network : message.tables().networks()) {
+      known_vnis_.insert(network.vni());
+    }
+    tables_.apply_update(message.tables());
+    has_changed = are_tables_current_ = true;
+    close_status_.reset();
+  }
+  if (has_changed) {
+    client_.set_hello(make_hello());
+  }
+  return has_changed && are_tables_current_;
+}
+
+std::optional<SyncResult> Agent::apply_tables() {
+  schema::TableUpdate tables = tables_.make_snapshot();
+  for (const uint32_t vni : known_vnis_) {
+    if (!tables_.get_networks().contains(vni)) {
+      tables.add_networks()->set_vni(vni);
+    }
+  }
+  const HostView view = build_host_view(tables, host_name_);
+  watched_macs_.clear();
+  for (const auto& [vni, network] : view.networks_by_vni) {
+    watched_macs_.insert(network.arriving_macs.begin(), network.arriving_macs.end());
+    for (const auto& [mac, address] : network.next_address_by_mac) {
+      watched_macs_.insert(mac);
+    }
+    watched_macs_.insert(network.awaiting_macs.begin(), network.awaiting_macs.end());
+  }
+  const std::optional<SyncResult> result = sync_.apply_view(view);
+  if (!result) {
+    return result;
+  }
+  status_.set_applied_revision(tables.revision());
+  status_.set_saved_revision(tables.revision());
+  status_.set_settled_revision(tables.revision());
+  status_.set_acknowledged_revision(result->acknowledges_moves ? tables.revision() : 0);
+  status_.set_error(result->error);
+  status_.clear_moves();
+  for (const auto& [vni, mac] : result->arrived_vms) {
+    schema::MoveReport& report = *status_.add_moves();
+    report.mutable_vm()->set_vni(vni);
+    report.mutable_vm()->set_mac(mac);
+    report.set_progress(schema::MOVE_PROGRESS_ARRIVED);
+  }
+  return result;
+}
+
+bool Agent::has_new_vni() const {
+  return std::ranges::any_of(list_device_vnis(), [&](uint32_t vni) {
+    return !known_vnis_.contains(vni) && !announced_vnis_.contains(vni);
+  });
+}
+
+void Agent::run_once(Clock::duration timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  while (true) {
+    wait_for_events(deadline, /*follows_devices=*/false);
+    if (apply_events()) {
+      if (!apply_tables() || options_.is_dry_run) {
+        break;
+      }
+      send_status();
+    } else if (close_status_ && close_status_->ok() && status_.applied_revision() != 0) {
+      break;
+    } else if (close_status_) {
+      check_close_status(*close_status_);
+    }
+    if (Clock::now() >= deadline) {
+      throw std::runtime_error(fmt::format(
+          "no controller {} within the timeout{}",
+          status_.applied_revision() != 0 ? "stored the acknowledgement" : "sent the tables",
+          close_status_ ? ": " + close_status_->error_message() : ""));
+    }
+  }
+  if (!status_.error().empty()) {
+    throw std::runtime_error(status_.error());
+  }
+}
+
+void Agent::send_status() {
+  schema::HostMessage message;
+  *message.mutable_status() = status_;
+  client_.send_message(std::move(message));
+}
+
+void Agent::run_until_adopted(Clock::duration check_interval,
+                              std::function<void()> on_first_tables) {
+  Clock::time_point check_time = Clock::now() + check_interval;
+  std::string logged_error;
+  while (true) {
+    wait_for_events(check_time, /*follows_devices=*/true);
+    const bool have_tables_changed = apply_events();
+    if (link_monitor_.consume_changes()) {
+      check_time = std::min(check_time, Clock::now() + kDeviceChangeDelay);
+    }
+    const bool is_check_due = Clock::now() >= check_time;
+    if (is_check_due) {
+      check_time = Clock::now() + check_interval;
+    }
+    const bool is_due = fdb_monitor_.consume_changes(watched_macs_) || is_check_due;
+    if (are_tables_current_ && (have_tables_changed || is_due)) {
+      const std::string previous_status = status_.SerializeAsString();
+      try {
+        if (!apply_tables()) {
+          return;
+        }
+        if (on_first_tables) {
+          std::exchange(on_first_tables, nullptr)();
+        }
+        if (is_check_due && has_new_vni()) {
+          announced_vnis_ = list_device_vnis();
+          client_.set_hello(make_hello());
+          client_.close_stream();
+        }
+      } catch (const std::runtime_error& error) {
+        status_.set_error(error.what());
+      }
+      if (have_tables_changed || status_.SerializeAsString() != previous_status) {
+        send_status();
+      }
+    } else if (is_check_due && is_daemon_owner()) {
+      return;
+    }
+    const bool has_failed = close_status_ && close_status_->error_code() != grpc::CANCELLED;
+    const std::string& error = has_failed ? close_status_->error_message() : status_.error();
+    if (std::exchange(logged_error, error) != error && !error.empty()) {
+      spdlog::error("{}", error);
+    }
+  }
+}
+
+}  // namespace overlay::adopt

@@ -1,0 +1,75 @@
+// The agent of an unmanaged host. It follows the host's own tables, keeps the kernel's forwarding
+// entries current, acknowledges moves and reports the arrival of guests.
+#pragma once
+
+#include <chrono>
+#include <variant>
+
+#include "adopt/fdb_monitor.h"
+#include "adopt/host_sync.h"
+#include "daemon/controller_client.h"
+#include "daemon/table_set.h"
+
+namespace overlay::adopt {
+
+class Agent {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  /// Connects at once. `mode` is not AGENT_MODE_NONE.
+  Agent(std::string host_name, daemon::ControllerConfig controller, SyncOptions options,
+        schema::AgentMode mode);
+
+  /// For AGENT_MODE_SINGLE_RUN. Returns once the store has the acknowledgement. Throws RefusalError
+  /// or common::InputError if a controller refuses the host, and else std::runtime_error.
+  void run_once(Clock::duration timeout);
+  /// Returns once overlayd has the traffic. Besides reacting to tables and devices, it corrects the
+  /// entries after each `check_interval`.
+  void run_until_adopted(Clock::duration check_interval, std::function<void()> on_first_tables);
+
+ private:
+  /// A message, or the end of an attempt to hold a stream.
+  using Event = std::variant<schema::ControllerMessage, grpc::Status>;
+
+  void push_event(Event event);
+  void wait_for_events(Clock::time_point deadline, bool follows_devices);
+  /// Returns true if the tables have changed.
+  bool apply_events();
+  schema::Hello make_hello();
+  /// Applies the tables to the kernel and reports the result, as HostSync::apply_view().
+  std::optional<SyncResult> apply_tables();
+  void send_status();
+  /// True if a VXLAN device has a VNI that neither the tables nor the stream's Hello had.
+  bool has_new_vni() const;
+
+  const std::string host_name_;
+  const daemon::ControllerConfig controller_;
+  const SyncOptions options_;
+  const schema::AgentMode mode_;
+  const uint64_t incarnation_;
+  HostSync sync_{options_};
+  bridge::LinkMonitor link_monitor_;
+  FdbMonitor fdb_monitor_;
+
+  daemon::TableSet tables_;
+  /// The networks that the stream has had. One that leaves the tables still has entries.
+  std::set<uint32_t> known_vnis_;
+  /// The VNIs of the VXLAN devices, as the Hello lists them.
+  std::set<uint32_t> announced_vnis_;
+  /// The addresses of the moving VMs, whose entries are checked as soon as they change.
+  std::set<uint64_t> watched_macs_;
+  uint64_t history_id_ = 0;
+  /// The open stream has sent `tables_`. Older ones could undo what the kernel has learned.
+  bool are_tables_current_ = false;
+  /// Why the last stream or attempt ended, unless tables have come since.
+  std::optional<grpc::Status> close_status_;
+  schema::HostStatus status_;
+
+  std::mutex mutex_;
+  std::vector<Event> events_;
+  common::FileDescriptor event_descriptor_;
+  /// Last, because its thread pushes events.
+  daemon::ControllerClient client_;
+};
+
+}  // namespace overlay::adopt
