@@ -61,20 +61,30 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
       signals_(open_signal_descriptor()),
       keys_(load_control_keys(config.control_key_file)),
       signal_watch_(loop_.watch_descriptor(signals_.get(), [this] { handle_signal(); })),
-      notifications_([this] {
-        loop_.post_task([this] {
-          collect_notifications();
-          host_.events->write_queues();
-          send_status();
-        });
-      }),
+      notifications_(
+          [this] {
+            event_thread_.get_loop().post_task([this] {
+              collect_events();
+              host_.events->write_queues();
+            });
+          },
+          [this] { loop_.post_task([this] { collect_move_progress(); }); }),
       metrics_server_(start_metrics_server()),
-      host_(mode == StartMode::kHandover ? take_over_host(get_dependencies(), loop_, on_ready_)
-                                         : open_host()),
-      handover_(
-          config, loop_, host_, gate_,
-          {.collect_notifications = [this] { collect_notifications(); },
-           .on_aborted = [this] { loop_.post_task([this] { handle_controller_messages(); }); }}),
+      host_(mode == StartMode::kHandover
+                ? take_over_host(get_dependencies(), event_thread_.get_loop(), on_ready_)
+                : open_host()),
+      handover_(config, loop_, host_, gate_,
+                {.collect_notifications =
+                     [this] {
+                       event_thread_.stop();
+                       collect_events();
+                       collect_move_progress();
+                     },
+                 .on_aborted =
+                     [this] {
+                       event_thread_.start();
+                       loop_.post_task([this] { handle_controller_messages(); });
+                     }}),
       adopted_ports_(config, loop_, host_, [this] { return handover_.is_active(); }),
       admin_server_(loop_, host_.admin_listener.get(),
                     {.on_request = std::bind_front(&Daemon::handle_admin_request, this),
@@ -146,12 +156,14 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
 
 void Daemon::run_forever() {
   try {
+    event_thread_.start();
     loop_.run_forever();
-  } catch (const std::exception&) {
+  } catch (...) {
+    event_thread_.stop();
     if (host_.data_plane) {
       host_.data_plane->stop_forwarding();
     }
-    queue_events(notifications_.take_batch());
+    collect_events();
     host_.events->save_events();
     throw;
   }
@@ -174,7 +186,7 @@ HostResources Daemon::open_host() const {
           .admin_listener = common::listen_unix(config_.runtime_directory / "admin.sock",
                                                 SOCK_SEQPACKET | SOCK_NONBLOCK),
           .events = std::make_unique<EventStream>(
-              loop_,
+              event_thread_.get_loop(),
               common::listen_unix(config_.runtime_directory / "events.sock",
                                   SOCK_STREAM | SOCK_NONBLOCK),
               config_.runtime_directory),
@@ -509,7 +521,9 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
     controller_.close_stream();
     return;
   }
+  std::unique_lock tables_lock(tables_mutex_);
   const HostState::Changes changes = host_.state.on_controller_message(message);
+  tables_lock.unlock();
   if (message.has_tables()) {
     table_source_ = TableSource::kController;
     start_error_.clear();
@@ -673,7 +687,9 @@ void Daemon::run_periodic_work() {
   }
 }
 
-void Daemon::queue_events(const WorkerNotifications::Batch& batch) {
+void Daemon::collect_events() {
+  const WorkerNotifications::Batch batch = notifications_.take_batch();
+  const std::lock_guard lock(tables_mutex_);
   const auto& vms = host_.state.get_tables().get_vms();
   for (const TooBigEvent& event : batch.too_big_events) {
     const auto vm = vms.find({event.vm.vni, event.vm.mac});
@@ -683,10 +699,8 @@ void Daemon::queue_events(const WorkerNotifications::Batch& batch) {
   host_.events->count_lost_events(batch.lost_event_count);
 }
 
-void Daemon::collect_notifications() {
-  const WorkerNotifications::Batch batch = notifications_.take_batch();
-  queue_events(batch);
-  if (batch.has_move_progress) {
+void Daemon::collect_move_progress() {
+  if (notifications_.take_move_progress()) {
     refresh_engine_report();
     start_save();
   }

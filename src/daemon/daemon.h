@@ -10,6 +10,7 @@
 #include "daemon/controller_client.h"
 #include "daemon/handover_source.h"
 #include "daemon/link_watch.h"
+#include "daemon/loop_thread.h"
 #include "daemon/metrics_server.h"
 #include "daemon/owner_change_server.h"
 #include "daemon/port_capture.h"
@@ -67,8 +68,9 @@ class Daemon {
   void run_periodic_work();
   void follow_devices();
 
-  void collect_notifications();
-  void queue_events(const WorkerNotifications::Batch& batch);
+  void collect_move_progress();
+  /// On the event thread, or while that is stopped.
+  void collect_events();
   void handle_admin_request(const admin::Request& request, const AdminConnection& connection);
   void reload_control_keys();
   /// Keeps the present keys if the file is invalid.
@@ -83,6 +85,11 @@ class Daemon {
   std::vector<wire::ControlKey> keys_;
   mutable EventLoop loop_;
   io::Poller::Watch signal_watch_;
+  /// Serves `host_.events` during run_forever(), except in the freeze of a handover. The control
+  /// thread can wait for the kernel's RTNL lock for seconds, and a too-big event must not.
+  mutable LoopThread event_thread_{loop_};
+  /// Held while the tables change, and while the event thread reads the names of VMs in them.
+  std::mutex tables_mutex_;
   WorkerNotifications notifications_;
   std::unique_ptr<MetricsServer> metrics_server_;
   DeviceKeeperClient keeper_{config_.runtime_directory};

@@ -26,7 +26,7 @@ void ask_lease_holders(const Config& config, const wire::CodecTable& codecs,
     throw std::runtime_error("no process of this boot has saved tables");
   }
   const std::vector<wire::ControlKey> keys = load_control_keys(config.control_key_file);
-  WorkerNotifications notifications([] {});
+  WorkerNotifications notifications([] {}, [] {});
   datapath::EngineConfig engine_config =
       DataPlane::make_engine_config({config, codecs, keys, notifications}, record);
   engine_config.underlay_mtu = protocol::kBasePathMtu;

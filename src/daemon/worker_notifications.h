@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <vector>
 
@@ -19,22 +20,25 @@ struct TooBigEvent {
   bool is_suspected;
 };
 
-/// A bounded queue from the workers to the control thread.
+/// A bounded queue from the workers to the event thread, and their signal to the control thread.
 class WorkerNotifications {
  public:
   struct Batch {
     std::vector<TooBigEvent> too_big_events;
     /// Events that did not fit.
     uint64_t lost_event_count = 0;
-    bool has_move_progress = false;
   };
 
-  /// A worker calls `on_pending` when it adds the first entry after take_batch().
-  explicit WorkerNotifications(Task on_pending) : on_pending_(std::move(on_pending)) {}
+  /// A worker calls `on_event` for the first event after take_batch(), and `on_move_progress` for
+  /// the first progress after take_move_progress().
+  WorkerNotifications(Task on_event, Task on_move_progress)
+      : on_event_(std::move(on_event)), on_move_progress_(std::move(on_move_progress)) {}
 
   void add_too_big_event(const TooBigEvent& event) {
     const std::lock_guard lock(mutex_);
-    announce_entry();
+    if (batch_.too_big_events.empty()) {
+      on_event_();
+    }
     if (shares_.has_room(event.vm.vni, 1)) {
       shares_.add_entry(event.vm.vni, 1);
       batch_.too_big_events.push_back(event);
@@ -44,10 +48,11 @@ class WorkerNotifications {
   }
 
   void add_move_progress() {
-    const std::lock_guard lock(mutex_);
-    announce_entry();
-    batch_.has_move_progress = true;
+    if (!has_move_progress_.exchange(true)) {
+      on_move_progress_();
+    }
   }
+  bool take_move_progress() { return has_move_progress_.exchange(false); }
 
   Batch take_batch() {
     const std::lock_guard lock(mutex_);
@@ -58,13 +63,9 @@ class WorkerNotifications {
  private:
   static constexpr size_t kMaxNetworkEventCount = 16384;
 
-  void announce_entry() {
-    if (batch_.too_big_events.empty() && !batch_.has_move_progress) {
-      on_pending_();
-    }
-  }
-
-  Task on_pending_;
+  Task on_event_;
+  Task on_move_progress_;
+  std::atomic<bool> has_move_progress_ = false;
   std::mutex mutex_;
   Batch batch_;
   NetworkShares shares_{kMaxNetworkEventCount};

@@ -183,7 +183,7 @@ TEST_F(EventStreamTest, AHandoverPassesOnlyTheLatestEventsInItsPause) {
 }
 
 TEST(WorkerNotificationsTest, AFloodLeavesRoomForAnotherNetwork) {
-  WorkerNotifications notifications([] {});
+  WorkerNotifications notifications([] {}, [] {});
   for (int index = 0; index < 100'300; ++index) {
     notifications.add_too_big_event({.vm = {index < 100'000 ? 2U : 1U, 2}});
   }

@@ -1,4 +1,7 @@
 """overlayd under traffic, while the kernel's devices and ports change under it."""
+import ctypes
+import json
+import os
 import socket
 import subprocess
 
@@ -8,6 +11,24 @@ from tap_guest import FrameStream
 
 def run_ip(arguments):
     subprocess.run(["ip", *arguments.split()], check=True)
+
+
+def test_event_does_not_wait_for_the_control_thread(fleet):
+    """That thread can wait for the RTNL lock. A ptrace stop blocks it alone."""
+    seize, interrupt, detach = 0x4206, 0x4207, 17
+    first, second = fleet.start_pair(settings="underlay_mtu = 1300")
+    run_ip(f"link set {first.interface} mtu 1500")
+    source, destination = first.open_guest(), second.open_guest()
+    libc, pid = ctypes.CDLL(None), first.process.handle.pid
+    assert [libc.ptrace(request, pid, None, None) for request in (seize, interrupt)] == [0, 0]
+    os.waitpid(pid, 0)
+    try:
+        with first.subscribe_to_events() as events:
+            source.send_number(destination, 0, frame_size=1400)
+            event = json.loads(events.readline())
+    finally:
+        libc.ptrace(detach, pid, None, None)
+    assert (event["vm"], event["frame_size"]) == ("vm-1", 1400)
 
 
 def test_own_tap_device_is_recreated_while_other_ports_forward(fleet):
