@@ -109,6 +109,7 @@ void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_ind
 void move_snapshots(protocol::RuntimeRecord& record, uint32_t worker_count,
                     const std::function<std::shared_ptr<CrashLog>(uint32_t)>& get_log) {
   std::map<uint32_t, std::vector<InboundSnapshot>> snapshots_by_worker;
+  std::vector<CrashLog::Receipt> receipts;
   for (uint32_t index = 0; index < wire::kMaxWorkerCount; ++index) {
     const protocol::RecordKey key = {RecordKind::kInboundSnapshots, index};
     const uint64_t old_count = protocol::decode_number(record.find_entry(key)).value_or(0);
@@ -118,10 +119,25 @@ void move_snapshots(protocol::RuntimeRecord& record, uint32_t worker_count,
     // A process that is killed before the end leaves no entry for a log that it has changed.
     record.erase_entry(key);
     const std::shared_ptr<CrashLog> log = get_log(index);
-    for (const InboundSnapshot& snapshot :
-         log ? get_snapshots(*log) : std::span<InboundSnapshot>()) {
+    if (log == nullptr) {
+      continue;
+    }
+    std::ranges::copy(log->receipts.take_entries(), std::back_inserter(receipts));
+    for (const InboundSnapshot& snapshot : get_snapshots(*log)) {
       if (snapshot.worker < wire::kMaxWorkerCount && select_worker(snapshot, old_count) == index) {
         snapshots_by_worker[select_worker(snapshot, worker_count)].push_back(snapshot);
+      }
+    }
+  }
+  // A full log keeps its newest receipts.
+  std::ranges::stable_sort(receipts, {}, &CrashLog::Receipt::received_at);
+  for (uint32_t index = 0; index < worker_count && !receipts.empty(); ++index) {
+    const std::shared_ptr<CrashLog> log = get_log(index);
+    for (const CrashLog::Receipt& receipt : receipts) {
+      if (log != nullptr &&
+          wire::select_receive_worker(receipt.peer, wire::kFirstLanePort + receipt.port_offset,
+                                      worker_count) == index) {
+        log->receipts.append(receipt);
       }
     }
   }

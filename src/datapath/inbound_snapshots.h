@@ -15,9 +15,9 @@ class Tables;
 void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_index,
                     protocol::InboundWorker& worker);
 
-/// Moves the snapshots of a process with another worker count to the logs of the workers that
-/// receive their paths now. `get_log` takes a worker's index, and may return null. Call before
-/// restore_snapshots().
+/// Moves the snapshots and receipts of a process with another worker count to the logs of the
+/// workers that receive their paths now. `get_log` takes a worker's index, and may return null.
+/// Call before restore_snapshots().
 void move_snapshots(protocol::RuntimeRecord& record, uint32_t worker_count,
                     const std::function<std::shared_ptr<CrashLog>(uint32_t)>& get_log);
 

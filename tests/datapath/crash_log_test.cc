@@ -1,4 +1,5 @@
 // What a worker's next process learns from the CrashLog.
+#include "datapath/inbound_snapshots.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -90,6 +91,32 @@ TEST_F(CrashLogTest, ADeletedNetworksFramesGetNoSignalInItsSuccessor) {
   fleet.get_engine(0).apply_tables(removal);
   restart_host(0);
   expect_signal_count(0);
+}
+
+class WorkerChange : public PairTest<STAGE_SWITCHED> {};
+
+TEST_F(WorkerChange, ADeliveredFrameGetsNoSignalWhenTheMtuThenFalls) {
+  // An earlier process has two workers, and the second one receives from host 0.
+  TestFleet::Host& host = fleet.get_host(1);
+  send_frame(1400);
+  fleet.advance(100ms);
+  send_frame(1400);
+  fleet.advance(1ms);
+  ASSERT_THAT(receiver.received_frames, SizeIs(2));
+  const auto second_log = std::exchange(host.crash_log, std::make_shared<datapath::CrashLog>());
+  for (const uint32_t worker : {0, 1}) {
+    host.runtime_record->put_entry({protocol::RecordKind::kInboundSnapshots, worker},
+                                   protocol::encode_number(2));
+  }
+  datapath::move_snapshots(*host.runtime_record, 1, [&](uint32_t worker) {
+    return worker == 0 ? host.crash_log : second_log;
+  });
+  fleet.restart_host(1);
+  fleet.set_stage(1, STAGE_SWITCHED);
+  fleet.get_engine(1).replay_crash_log();
+  forward_link.mtu = 1300;
+  fleet.advance(3s);
+  EXPECT_THAT(sender.received_frames, IsEmpty());
 }
 
 }  // namespace
