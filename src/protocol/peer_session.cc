@@ -115,6 +115,15 @@ bool PeerSession::run_timers(Time now, bool has_held_frames, ControlBudget& budg
   }
   const bool ignores_backoff = has_held_frames && now >= get_poll_time(has_held_frames, now) &&
                                congestion.try_poll(monitors_[target_].get_requested_at(), now);
+  if (FormatMonitor& monitor = monitors_[target_]; has_held_frames && monitor.is_outstanding() &&
+                                                   congestion.get_queue_delay(now) == Duration{}) {
+    // The timeout may still reflect a queue delay whose evidence has expired.
+    monitor.set_retry_time(
+        std::min(monitor.get_retry_time(),
+                 monitor.get_requested_at() +
+                     std::max(RoundTripEstimator::kMaxTimeout,
+                              round_trip_.get_timeout(monitor.get_miss_count(), now))));
+  }
   bool became_unreachable = false;
   for (Format format : kFormats) {
     if (ignores_backoff && monitors_[format].is_outstanding()) {
