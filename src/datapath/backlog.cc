@@ -7,15 +7,12 @@ using namespace std::chrono_literals;
 using protocol::Duration;
 using protocol::Time;
 
-/// A fraction of any uplink's receive queue.
-constexpr uint32_t kWindowFrameCount = 1024;
 /// Every peer with a backlog advances in every step, however many there are.
 constexpr uint32_t kMinStepFrameCount = 4;
-/// Keeps a backlog shrinking on a slow or lossy path.
 constexpr Duration kMaxPause = 50ms;
 constexpr Duration kCongestionCheckInterval = 1ms;
-/// A switch's backlog is younger, and a pause would add a round trip to its delay.
-constexpr Duration kMinPausedAge = 10ms;
+/// A switch's backlog is younger, and a window would add round trips to its delay.
+constexpr Duration kMinPacedAge = 10ms;
 
 uint64_t get_flow_bit(VmKey source, uint32_t flow_hash) {
   return uint64_t{1} << (wire::mix_bits(source.mac ^ uint64_t{flow_hash} << 32 ^ source.vni) >> 58);
@@ -23,138 +20,225 @@ uint64_t get_flow_bit(VmKey source, uint32_t flow_hash) {
 
 }  // namespace
 
-Backlog::Backlog(Context& context) : context_(context) {
-  for (LaneQueue& lane : lanes_) {
-    lane.queue.group = &group_;
-  }
-}
-
 Backlog::~Backlog() {
-  for (LaneQueue& lane : lanes_) {
-    context_.hold_pool.clear(lane.queue, kDropUnknownDestination);
+  edit_queues([&](HoldQueue& queue) { context_.hold_pool.clear(queue, kDropUnknownDestination); });
+}
+
+Backlog::NetworkQueue& Backlog::get_queue(size_t lane, uint32_t vni) {
+  NetworkQueue& network = lanes_[lane].networks[vni];
+  if (network.queue.empty()) {
+    network.queue.group = &group_;
+    network.queue.reachable_until = reachable_until_;
+    network.flows = network.sources = 0;
+  }
+  return network;
+}
+
+bool Backlog::has_frames(size_t lane) const {
+  return std::ranges::any_of(lanes_[lane].networks,
+                             [](const auto& entry) { return !entry.second.queue.empty(); });
+}
+
+void Backlog::visit_queues(size_t lane, const std::function<void(const HoldQueue&)>& visit) const {
+  for (const auto& [vni, network] : lanes_[lane].networks) {
+    if (!network.queue.empty()) {
+      visit(network.queue);
+    }
   }
 }
 
-HoldQueue& Backlog::edit_queue(size_t lane) {
-  lanes_[lane].flows = lanes_[lane].sources = UINT64_MAX;
-  return lanes_[lane].queue;
+void Backlog::edit_queues(const std::function<void(HoldQueue&)>& edit) {
+  for (LaneQueues& lane : lanes_) {
+    for (auto& [vni, network] : lane.networks) {
+      network.flows = network.sources = UINT64_MAX;
+      edit(network.queue);
+    }
+  }
+}
+
+Time Backlog::get_oldest_time(size_t lane) const {
+  Time time = protocol::kNever;
+  visit_queues(lane,
+               [&](const HoldQueue& queue) { time = std::min(time, queue.front()->enqueued_at); });
+  return time;
 }
 
 protocol::LaneSet Backlog::get_holding_lanes() const {
   protocol::LaneSet lanes = 0;
-  for (size_t lane = 0; lane < lanes_.size(); ++lane) {
-    lanes |= lanes_[lane].queue.empty() ? 0 : 1U << lane;
+  for (size_t lane = 0; lane < lanes_.size() && group_.frame_count != 0; ++lane) {
+    lanes |= has_frames(lane) ? 1U << lane : 0;
   }
   return lanes;
 }
 
-bool Backlog::may_hold_flow(size_t index, VmKey source, uint32_t flow_hash) const {
-  const LaneQueue& lane = lanes_[index];
-  return !lane.queue.empty() && (lane.flows & get_flow_bit(source, flow_hash)) != 0 &&
-         (lane.sources & get_flow_bit(source, 0)) != 0;
+bool Backlog::may_hold_flow(size_t lane, VmKey source, uint32_t flow_hash) const {
+  const auto entry = lanes_[lane].networks.find(source.vni);
+  return entry != lanes_[lane].networks.end() && !entry->second.queue.empty() &&
+         (entry->second.flows & get_flow_bit(source, flow_hash)) != 0 &&
+         (entry->second.sources & get_flow_bit(source, 0)) != 0;
 }
 
-void Backlog::add_frame(size_t index, HeldFrame* frame, uint32_t flow_hash) {
-  LaneQueue& lane = lanes_[index];
-  if (lane.queue.empty()) {
-    lane.flows = lane.sources = 0;
-    large_frame_lanes_ &= ~(1U << index);
+bool Backlog::add_frame(size_t lane, HeldFrame* frame, uint32_t flow_hash) {
+  const bool is_first = !has_frames(lane);
+  if (is_first) {
+    large_frame_lanes_ &= ~(1U << lane);
   }
   large_frame_lanes_ |=
-      wire::kOuterHeaderSize + frame->size > protocol::kBasePathMtu ? 1U << index : 0;
-  lane.flows |= get_flow_bit(frame->owner, flow_hash);
-  lane.sources |= get_flow_bit(frame->owner, 0);
-  ++added_count_;
-  if (protocol::has_lane(switch_lanes_, index)) {
+      wire::kOuterHeaderSize + frame->size > protocol::kBasePathMtu ? 1U << lane : 0;
+  NetworkQueue& network = get_queue(lane, frame->owner.vni);
+  network.flows |= get_flow_bit(frame->owner, flow_hash);
+  network.sources |= get_flow_bit(frame->owner, 0);
+  // Frames that pile up while the lanes are blocked are the backlog itself.
+  added_count_ += limit_ != Limit::kNone ? 1 : 0;
+  // Frames for a peer that answers wait only for this protocol, whose messages can be lost.
+  const bool is_large_and_live = context_.now < reachable_until_ && !context_.is_uplink_stalled &&
+                                 group_.byte_count > context_.config.hold_capacity_bytes / 8;
+  if (protocol::has_lane(switch_lanes_, lane) || is_large_and_live) {
     context_.hold_pool.extend_capacity(context_.now + 2 * kMaxPause);
   }
-  context_.hold_pool.push(lane.queue, frame);
+  context_.hold_pool.push(network.queue, frame);
+  return is_first || (limit_ == Limit::kWindow && stalled_since_ == protocol::kNever);
+}
+
+void Backlog::append_frames(size_t lane, HoldQueue& frames) {
+  while (!frames.empty()) {
+    NetworkQueue& network = get_queue(lane, frames.front()->owner.vni);
+    network.flows = network.sources = UINT64_MAX;
+    context_.hold_pool.push(network.queue, context_.hold_pool.pop(frames));
+  }
 }
 
 void Backlog::add_lost_frames(size_t lane, HoldQueue& frames) {
-  HoldPool& pool = context_.hold_pool;
-  HoldQueue& queue = edit_queue(lane);
   lanes_[lane].lost_before = context_.now;
-  while (!queue.empty()) {
-    pool.push(frames, pool.pop(queue));
+  for (auto& [vni, network] : lanes_[lane].networks) {
+    context_.hold_pool.append_frames(frames, network.queue);
   }
-  while (!frames.empty()) {
-    pool.push(queue, pool.pop(frames));
-  }
+  append_frames(lane, frames);
 }
 
-bool Backlog::holds_earlier_frame(size_t index, Time time) const {
-  const LaneQueue& lane = lanes_[index];
-  return !lane.queue.empty() && lane.queue.front()->enqueued_at <= std::max(time, lane.lost_before);
+bool Backlog::holds_earlier_frame(size_t lane, Time time) const {
+  return has_frames(lane) && get_oldest_time(lane) <= std::max(time, lanes_[lane].lost_before);
 }
 
-Time Backlog::get_release_time(Time answered_until) const {
+Time Backlog::get_release_time() const {
+  const Time now = context_.now;
   if (stalled_since_ != protocol::kNever) {
-    return context_.now +
-           std::clamp((context_.now - stalled_since_) / 8, kCongestionCheckInterval, kMaxPause);
+    return now + std::clamp((now - stalled_since_) / 8, kCongestionCheckInterval, kMaxPause);
   }
-  if (!is_releasing_) {
+  if (limit_ == Limit::kNone) {
     return protocol::kNever;
   }
-  return std::max(answered_until >= paused_at_ ? protocol::kDistantPast : paused_at_ + kMaxPause,
-                  context_.release_debt != 0 ? context_.now + kCongestionCheckInterval
-                                             : protocol::kDistantPast);
+  if (context_.release_debt != 0) {
+    return now + kCongestionCheckInterval;
+  }
+  return limit_ == Limit::kWindow ? window_.get_deadline(now) : now;
 }
 
-bool Backlog::start_release(Time answered_until) {
-  for (LaneQueue& lane : lanes_) {
-    lane.queue.reachable_until =
-        can_reply_ ? answered_until + protocol::kLeaseDuration : protocol::kNever;
+bool Backlog::start_release(const protocol::PeerSession& session) {
+  can_reply_ = !session.is_unleased();
+  reachable_until_ =
+      can_reply_ ? session.get_answered_until() + protocol::kLeaseDuration : protocol::kNever;
+  for (LaneQueues& lane : lanes_) {
+    std::erase_if(lane.networks, [](const auto& entry) { return entry.second.queue.empty(); });
+    for (auto& [vni, network] : lane.networks) {
+      network.queue.reachable_until = reachable_until_;
+    }
   }
+  window_.advance_window(session.get_answered_until(), context_.now);
   if (context_.is_uplink_stalled && get_holding_lanes() != 0) {
     stalled_since_ = std::min(stalled_since_, context_.now);
     added_count_ = 0;
     return false;
   }
   stalled_since_ = protocol::kNever;
-  if (is_releasing_ && context_.now < get_release_time(answered_until)) {
+  if (limit_ != Limit::kNone && context_.release_debt != 0) {
     return false;
   }
-  // Frames that piled up while the lanes were blocked do not count as new.
-  const uint32_t new_count = is_releasing_ ? added_count_ : 0;
-  added_count_ = 0;
-  window_budget_ = (is_releasing_ && window_budget_ != 0 ? window_budget_ : kWindowFrameCount);
-  window_budget_ += new_count;
-  step_budget_ =
-      std::min(window_budget_, std::max(context_.release_quota, kMinStepFrameCount) + new_count);
+  limit_ = Limit::kNone;
+  step_budget_ = std::max(context_.release_quota, kMinStepFrameCount) + added_count_;
   return true;
 }
 
-HeldFrame* Backlog::release_frame(size_t lane) {
-  --window_budget_;
+std::optional<Backlog::Turn> Backlog::select_turn(protocol::LaneSet lanes) {
+  std::optional<Turn> turn;
+  // A pseudorandom first lane, so that no network's turns always fall on the same one.
+  const uint64_t first_lane = wire::mix_bits(++turn_count_) >> 32;
+  for (size_t step = 0; step < lanes_.size() && step_budget_ != 0; ++step) {
+    const uint8_t lane = (first_lane + step) % lanes_.size();
+    const auto& networks = lanes_[lane].networks;
+    if (protocol::has_lane(lanes, lane) && !networks.empty()) {
+      const auto next = networks.upper_bound(last_vni_);
+      const uint32_t vni = (next != networks.end() ? next : networks.begin())->first;
+      // The differences wrap around, so the last network comes last.
+      turn = !turn || vni - last_vni_ - 1 < turn->vni - last_vni_ - 1 ? Turn{lane, vni} : turn;
+    }
+  }
+  if (turn) {
+    last_vni_ = turn->vni;
+  }
+  return turn;
+}
+
+const HeldFrame* Backlog::get_first_frame(Turn turn) {
+  auto& networks = lanes_[turn.lane].networks;
+  const auto entry = networks.find(turn.vni);
+  const HeldFrame* frame = entry != networks.end() ? entry->second.queue.front() : nullptr;
+  if (frame == nullptr) {
+    networks.erase(turn.vni);
+  }
+  return step_budget_ != 0 ? frame : nullptr;
+}
+
+bool Backlog::is_paced(const HeldFrame& frame) const {
+  return can_reply_ && added_count_ == 0 && context_.now - frame.enqueued_at > kMinPacedAge;
+}
+
+bool Backlog::admit_frame(const HeldFrame& frame, const protocol::PeerSession& session) {
+  if (!is_paced(frame)) {
+    return true;
+  }
+  if (window_.is_idle(context_.now)) {
+    window_.start_backlog(group_.frame_count, context_.now - frame.enqueued_at,
+                          session.get_round_trip(), context_.now);
+  }
+  const bool is_admitted = window_.get_allowance(context_.now) != 0;
+  limit_ = is_admitted ? limit_ : Limit::kWindow;
+  return is_admitted;
+}
+
+HeldFrame* Backlog::release_frame(Turn turn) {
+  HeldFrame* frame = context_.hold_pool.pop(lanes_[turn.lane].networks.at(turn.vni).queue);
+  if (is_paced(*frame)) {
+    window_.on_frame_sent(context_.now);
+  }
+  added_count_ -= added_count_ != 0 ? 1 : 0;
   // A further frame could expire in the queue of a stalled uplink.
   step_budget_ = context_.is_uplink_stalled ? 0 : step_budget_ - 1;
   context_.release_quota -= context_.release_quota != 0 ? 1 : 0;
-  HeldFrame* frame = context_.hold_pool.pop(lanes_[lane].queue);
-  resent_at_ = frame->enqueued_at <= lanes_[lane].lost_before ? context_.now : resent_at_;
+  resent_at_ = is_lost_frame(turn.lane, *frame) ? context_.now : resent_at_;
   return frame;
 }
 
-bool Backlog::finish_release(bool can_reply) {
-  can_reply_ = can_reply;
-  is_releasing_ = std::exchange(step_budget_, 0) == 0;
-  const auto is_old = [&](const LaneQueue& lane) {
-    return !lane.queue.empty() && context_.now - lane.queue.front()->enqueued_at > kMinPausedAge;
-  };
-  if (window_budget_ != 0 || !can_reply || std::ranges::none_of(lanes_, is_old)) {
-    return false;
+bool Backlog::finish_release() {
+  added_count_ = 0;
+  limit_ = std::exchange(step_budget_, 0) == 0 ? Limit::kStep : limit_;
+  if (limit_ == Limit::kWindow) {
+    // The pool would otherwise evict what it was extended for, only because of the pace.
+    context_.hold_pool.extend_capacity(window_.get_deadline(context_.now) + kMaxPause);
   }
-  paused_at_ = context_.now;
-  return true;
+  return limit_ != Limit::kNone && window_.needs_reply() && !window_.is_idle(context_.now);
 }
 
 void Backlog::set_timeout(Duration timeout) {
   if (timeout > kMaxHoldTime) {
     context_.hold_pool.extend_capacity(context_.now + protocol::kMaxPacketLifetime);
   }
-  for (LaneQueue& lane : lanes_) {
-    lane.queue.can_expire = timeout <= kMaxHoldTime || lane.queue.empty() ||
-                            context_.now - lane.queue.front()->enqueued_at > timeout;
+  for (LaneQueues& lane : lanes_) {
+    for (auto& [vni, network] : lane.networks) {
+      HoldQueue& queue = network.queue;
+      queue.can_expire = timeout <= kMaxHoldTime || queue.empty() ||
+                         context_.now - queue.front()->enqueued_at > timeout;
+    }
   }
 }
 

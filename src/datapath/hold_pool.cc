@@ -119,6 +119,7 @@ void HoldPool::link_to_queue(HoldQueue& queue, HeldFrame* frame) {
   }
   if (queue.group != nullptr) {
     queue.group->byte_count += get_allocation_size(*frame);
+    ++queue.group->frame_count;
     if (largest_group_ == nullptr || queue.group->byte_count > largest_group_->byte_count) {
       largest_group_ = queue.group;
     }
@@ -146,6 +147,7 @@ HeldFrame* HoldPool::unlink(HeldFrame* frame) {
   HoldQueue& queue = *frame->queue;
   if (queue.group != nullptr) {
     queue.group->byte_count -= get_allocation_size(*frame);
+    --queue.group->frame_count;
     if (queue.group == largest_group_ && queue.group->byte_count == 0) {
       largest_group_ = nullptr;
     }

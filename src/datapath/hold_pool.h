@@ -47,6 +47,7 @@ struct HeldFrame {
 /// The queues for one peer.
 struct HoldGroup {
   size_t byte_count = 0;
+  uint32_t frame_count = 0;
 };
 
 /// A FIFO of held frames. It must be cleared through its pool before it is destroyed.

@@ -403,7 +403,7 @@ void Peer::on_marker_reply(const wire::ControlMessage& reply, const paths::Statu
   if (status.last_frames_size() == 1 && status.last_frames(0).path() == path &&
       !reply.is_unmanaged && !protocol::has_path(status.fenced_paths(), path)) {
     missing_frame =
-        resend_overtaken_frames(path, status.last_frames(0), protocol::get_request_time(reply));
+        find_missing_frame(path, status.last_frames(0), protocol::get_request_time(reply));
   }
   const Path::RoundResult result = lanes_.edit_path(path).on_marker_reply(
       reply, protocol::has_path(status.fenced_paths(), path), session_, context_.get_link_mtu(),
@@ -454,7 +454,8 @@ void Peer::select_paths() {
   const bool is_bulk = frame_rate_.is_exceeded(context_.now);
   update_pausing();
   // Nothing drains the paths to an unmanaged host, so its lanes need the same ports in every epoch.
-  lanes_.set_spread(is_unmanaged_ || is_bulk);
+  using enum protocol::LaneTable::Spread;
+  lanes_.set_spread(is_unmanaged_ ? kAllPorts : is_bulk ? kWithSparePort : kOnePort);
   const protocol::LaneTable::Changes changes =
       lanes_.select_paths(session_, get_lane_demand(), context_.now);
   context_.counters[kLaneSwitches] += changes.format_change_count;
@@ -501,9 +502,8 @@ void Peer::run_protocol() {
   // Requests are stamped later than every frame before them.
   context_.update_time();
   const Time now = context_.now;
-  Time deadline =
-      std::min({send_requests(), repair_deadline, unleased_gate_.get_deadline(),
-                std::max(now, backlog_.get_release_time(session_.get_answered_until()))});
+  Time deadline = std::min({send_requests(), repair_deadline, unleased_gate_.get_deadline(),
+                            std::max(now, backlog_.get_release_time())});
   if (has_held_frames()) {
     last_held_at_ = now;
     if (context_.release_schedule) {
@@ -513,8 +513,8 @@ void Peer::run_protocol() {
     const Duration size_timeout = get_size_timeout();
     backlog_.set_timeout(size_timeout);
     for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
-      if (lanes_.get_lane(lane).get_awaited_size() != 0 && !backlog_.get_queue(lane).empty()) {
-        const Time due_at = backlog_.get_queue(lane).front()->enqueued_at + size_timeout;
+      if (lanes_.get_lane(lane).get_awaited_size() != 0 && backlog_.has_frames(lane)) {
+        const Time due_at = backlog_.get_oldest_time(lane) + size_timeout;
         deadline = due_at > now ? std::min(deadline, due_at) : deadline;
       }
     }
@@ -569,7 +569,7 @@ void Peer::update_admissions() {
   }
   const bool accepts_all_tags = session_.get_max_tag_count() >= wire::kMaxTagCount;
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
-    const bool is_open = accepts_all_tags && backlog_.get_queue(lane).empty() &&
+    const bool is_open = accepts_all_tags && !backlog_.has_frames(lane) &&
                          lanes_.can_send(lane, session_, context_.now);
     admissions_[lane].max_outer_size = is_open ? get_admitted_size(lane) : 0;
   }

@@ -320,14 +320,13 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void on_lease_reply(wire::ControlMessage reply, const paths::Status& status);
   void on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status);
   void on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status);
-  /// Returns the oldest frame that may still arrive behind the marker.
-  std::optional<protocol::MissingFrame> resend_overtaken_frames(protocol::PathId path,
-                                                                const paths::LastFrame& last_frame,
-                                                                protocol::Time marker_time);
-  /// Puts the frames that `take_frames` reports lost on `path` back into their lanes. Returns the
-  /// largest outer size among them.
-  size_t resend_frames(protocol::PathId path,
-                       const std::function<void(const ResendLog::LossHandler&)>& take_frames);
+  /// Returns the oldest frame that may still arrive behind the marker, or be sent again.
+  std::optional<protocol::MissingFrame> find_missing_frame(protocol::PathId path,
+                                                           const paths::LastFrame& last_frame,
+                                                           protocol::Time marker_time);
+  /// Puts the frames that the fenced path has not delivered back into their lanes.
+  void resend_frames(const paths::LastFrame& last_frame, protocol::Time last_delivery,
+                     protocol::Time drained_until);
   /// The largest outer size that the lane sends without a measurement.
   uint16_t get_admitted_size(uint8_t lane) const;
   /// How long a frame may wait for an MTU measurement. That takes many round trips, so on a slow
@@ -354,8 +353,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   }
   void release_frames();
   uint16_t get_unleased_mtu() const;
-  /// Sends, fragments or refuses the lane's first frame. Returns false if it has to wait.
-  bool release_first_frame(uint8_t lane);
+  /// Sends, fragments or refuses `head`, the first frame of `turn`. Returns false if it has to
+  /// wait.
+  bool release_first_frame(Backlog::Turn turn, const HeldFrame& head);
   void handle_oversize_frame(uint8_t lane, const HeldFrame& frame, const PrebuiltHeader& header);
 
   // Read for every frame.
@@ -382,7 +382,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
   bool is_ready_ = false;
   /// See protocol::LaneDemand.
   bool may_pause_ = false;
-  uint8_t first_released_lane_ = 0;
   /// The notices since the last lease reply. Each is answered on another route.
   uint8_t notice_count_ = 0;
   uint16_t unmanaged_mtu_ = 0;

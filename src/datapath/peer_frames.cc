@@ -10,7 +10,7 @@ using protocol::Time;
 using wire::kLaneCount;
 using Fit = protocol::LaneTable::Fit;
 
-/// The lanes of a backlog take turns, so that a short queue does not wait for a long one.
+/// The queues of a backlog take turns, so that a short queue does not wait for a long one.
 constexpr int kTurnFrameCount = 16;
 /// A too-big reply may have to follow its guest to another host, so it must fit any path itself.
 constexpr size_t kMaxQuoteSize = 1000;
@@ -62,7 +62,7 @@ void Peer::send_slowly(const std::shared_ptr<const Encapsulation>& encapsulation
   const PrebuiltHeader& header = encapsulation->tagged[format];
   // Order is per flow, so a frame need not wait for the backlog or the MTU search of others. It
   // does wait while they need the lane's path drained.
-  if (!backlog_.get_queue(lane).empty() && !context_.is_uplink_stalled &&
+  if (backlog_.has_frames(lane) && !context_.is_uplink_stalled &&
       !backlog_.may_hold_flow(lane, encapsulation->source, flow_hash) &&
       wire::kOuterHeaderSize + header.size + frame.bytes.size() <= get_admitted_size(lane) &&
       context_.now < renewal_times_[format] && lanes_.can_send(lane, session_, context_.now) &&
@@ -91,11 +91,10 @@ void Peer::hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_i
       backlog_.is_nearly_full() &&
       (may_pause_ || lanes_.get_lane(lane).get_phase() == protocol::Lane::Phase::kHolding ||
        lanes_.get_lane_path(lane).is_fence_postponed(context_.now));
-  if (backlog_.get_queue(lane).empty() || must_resume) {
+  admissions_[lane].max_outer_size = 0;
+  if (backlog_.add_frame(lane, frame, flow_hash) || must_resume) {
     schedule_now();
   }
-  admissions_[lane].max_outer_size = 0;
-  backlog_.add_frame(lane, frame, flow_hash);
 }
 
 uint16_t Peer::get_unleased_mtu() const {
@@ -161,33 +160,37 @@ Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
 }
 
 void Peer::release_frames() {
+  if (resend_log_.take_gap_flag()) {
+    backlog_.on_frame_lost();
+  }
   if ((session_.is_unleased() && unleased_gate_.is_awaiting_probe(context_.now)) ||
-      !backlog_.start_release(session_.get_answered_until())) {
+      !backlog_.start_release(session_)) {
     return;
   }
-  for (protocol::LaneSet lanes = backlog_.get_holding_lanes();
-       lanes != 0 && backlog_.has_release_budget();) {
-    const uint8_t lane = first_released_lane_++ % kLaneCount;
-    for (int count = 0; count < kTurnFrameCount && protocol::has_lane(lanes, lane) &&
-                        backlog_.has_release_budget();
-         ++count) {
-      if (!release_first_frame(lane) || backlog_.get_queue(lane).empty()) {
-        lanes &= ~(1U << lane);
+  protocol::LaneSet lanes = backlog_.get_holding_lanes();
+  while (const std::optional<Backlog::Turn> turn = backlog_.select_turn(lanes)) {
+    const HeldFrame* head = nullptr;
+    for (int count = 0;
+         count < kTurnFrameCount && (head = backlog_.get_first_frame(*turn)) != nullptr; ++count) {
+      if (is_delayed(head->enqueued_at)) {
+        // Another network's frame may be older.
+        lanes &= ~(is_delayed(backlog_.get_oldest_time(turn->lane)) ? 1U << turn->lane : 0);
+        break;
+      }
+      if (!release_first_frame(*turn, *head)) {
+        lanes &= ~(1U << turn->lane);
+        break;
       }
     }
   }
-  if (backlog_.finish_release(!session_.is_unleased())) {
+  if (backlog_.finish_release()) {
     session_.request_reply();
   }
 }
 
-bool Peer::release_first_frame(uint8_t lane) {
-  if (backlog_.get_queue(lane).empty() ||
-      is_delayed(backlog_.get_queue(lane).front()->enqueued_at)) {
-    return false;
-  }
+bool Peer::release_first_frame(Backlog::Turn turn, const HeldFrame& head) {
+  const uint8_t lane = turn.lane;
   const wire::Format format = protocol::get_format(admissions_[lane].path);
-  const HeldFrame& head = *backlog_.get_queue(lane).front();
   const Encapsulation& encapsulation = *head.encapsulation;
   if (!lanes_.can_send(lane, session_, context_.now)) {
     // A first measurement shares its round trip with the first lease request.
@@ -196,6 +199,9 @@ bool Peer::release_first_frame(uint8_t lane) {
             get_size_limit(lane)) {
       lanes_.edit_path(admissions_[lane].path).get_mtu().start_check();
     }
+    return false;
+  }
+  if (!backlog_.admit_frame(head, session_)) {
     return false;
   }
   const auto check_header = [&](const PrebuiltHeader& header) {
@@ -215,11 +221,14 @@ bool Peer::release_first_frame(uint8_t lane) {
     return false;
   }
   session_.on_lease_used(format, context_.now);
-  HeldFrame* frame = backlog_.release_frame(lane);
+  HeldFrame* frame = backlog_.release_frame(turn);
   if (fit == Fit::kFits) {
     transmit_frame(lane, frame->encapsulation, *header,
                    ValidatedFrame::from_bytes(frame->get_bytes()),
                    wire::classify_flow(frame->get_bytes()).ecn);
+    if (backlog_.is_lost_frame(lane, *frame)) {
+      resend_log_.mark_repeat(admissions_[lane].path);
+    }
   } else {
     handle_oversize_frame(lane, *frame, *header);
   }
@@ -277,58 +286,69 @@ void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::S
       reply, status, session_, context_.now,
       [&](const paths::LastFrame& last_frame, Time drained_until) {
         ++context_.counters[kFences];
-        const Time last_delivery = get_last_delivery(reply, last_frame, session_, context_.now);
-        resend_frames(last_frame.path(), [&](const ResendLog::LossHandler& on_loss) {
-          resend_log_.take_lost_frames(last_frame, last_delivery, drained_until, on_loss);
-        });
+        resend_frames(last_frame, get_last_delivery(reply, last_frame, session_, context_.now),
+                      drained_until);
       });
 }
 
-std::optional<protocol::MissingFrame> Peer::resend_overtaken_frames(
-    protocol::PathId id, const paths::LastFrame& last_frame, Time marker_time) {
+std::optional<protocol::MissingFrame> Peer::find_missing_frame(protocol::PathId id,
+                                                               const paths::LastFrame& last_frame,
+                                                               Time marker_time) {
   protocol::Path& path = lanes_.edit_path(id);
   if (marker_time > path.get_last_sent()) {
     resend_log_.on_final_report(last_frame);
   }
-  std::optional<protocol::MissingFrame> missing_frame;
-  const size_t max_size = resend_frames(id, [&](const ResendLog::LossHandler& on_loss) {
-    missing_frame =
-        resend_log_.take_overtaken_frames(last_frame, marker_time, path.get_drained_until(session_),
-                                          path.get_mtu().get_limit(), on_loss);
-  });
+  const std::optional<protocol::MissingFrame> missing_frame = resend_log_.find_missing_frame(
+      last_frame, marker_time, path.get_drained_until(session_), path.get_mtu().get_limit(),
+      [&](const protocol::MissingFrame& frame) {
+        return lanes_.should_repeat(id, frame, session_, context_.now);
+      });
   // Under a steady stream, no marker follows the last frame until the lanes hold those of this
   // size.
-  if (max_size > protocol::kMinPathMtu ||
-      resend_log_.has_missing_small_frame(last_frame, path.get_mtu().get_passed_at(),
+  if (resend_log_.has_missing_small_frame(last_frame, path.get_mtu().get_passed_at(),
                                           marker_time)) {
     path.get_mtu().on_frame_lost();
   }
   return missing_frame;
 }
 
-size_t Peer::resend_frames(protocol::PathId path,
-                           const std::function<void(const ResendLog::LossHandler&)>& take_frames) {
+void Peer::resend_frames(const paths::LastFrame& last_frame, Time last_delivery,
+                         Time drained_until) {
+  const protocol::PathId path = last_frame.path();
   HoldPool& pool = context_.hold_pool;
   std::array<HoldQueue, kLaneCount> lost_frames;
   size_t large_count = 0;
   size_t max_size = 0;
-  take_frames([&](const SentFrame& copy) {
-    const VmKey source = copy.encapsulation->source;
-    large_count += copy.outer_size > protocol::kBasePathMtu ? 1 : 0;
-    max_size = std::max<size_t>(max_size, copy.outer_size);
-    if ((repair_sender_ == nullptr || repair_sender_->on_tail_lost(path, copy)) &&
-        !context_.sent_frames.is_forgotten(source.vni, copy.sent_at)) {
-      ++context_.counters[kResent];
-      const DecodedFrame lost = decode_sender(tables_, source.vni, context_.config.address,
-                                              ValidatedFrame::from_bytes(copy.get_bytes()),
-                                              accepts_aliases_, /*is_outbound=*/true);
-      pool.push(lost_frames[copy.lane],
-                lost.receiver != nullptr
-                    ? pool.allocate_for(lost.receiver->key.mac, lost.frame, copy.encapsulation,
-                                        copy.sent_at)
-                    : pool.allocate(lost.frame, copy.encapsulation, source, copy.sent_at));
-    }
-  });
+  resend_log_.take_lost_frames(
+      last_frame, last_delivery, drained_until, [&](const SentFrame& copy) {
+        const VmKey source = copy.encapsulation->source;
+        large_count += copy.outer_size > protocol::kBasePathMtu ? 1 : 0;
+        max_size = std::max<size_t>(max_size, copy.outer_size);
+        if ((repair_sender_ == nullptr || repair_sender_->on_tail_lost(path, copy)) &&
+            !context_.sent_frames.is_forgotten(source.vni, copy.sent_at)) {
+          ++context_.counters[kResent];
+          const DecodedFrame lost = decode_sender(tables_, source.vni, context_.config.address,
+                                                  ValidatedFrame::from_bytes(copy.get_bytes()),
+                                                  accepts_aliases_, /*is_outbound=*/true);
+          pool.push(lost_frames[copy.lane],
+                    lost.receiver != nullptr
+                        ? pool.allocate_for(lost.receiver->key.mac, lost.frame, copy.encapsulation,
+                                            copy.sent_at)
+                        : pool.allocate(lost.frame, copy.encapsulation, source, copy.sent_at));
+        }
+      });
+  if (max_size != 0) {
+    lanes_.start_quarantine(path);
+  }
+  if (max_size > lanes_.get_path(path).get_mtu().get_limit()) {
+    // What has lowered this path's MTU may have lowered that of the next one.
+    protocol::visit_paths(protocol::get_format_paths(protocol::get_format(path)),
+                          [&](protocol::PathId other) {
+                            if (lanes_.get_path(other).get_mtu().get_limit() >= max_size) {
+                              lanes_.edit_path(other).get_mtu().on_frame_lost();
+                            }
+                          });
+  }
   if (large_count != 0) {
     large_frames_.remove_newest_frames(path, large_count);
   }
@@ -339,7 +359,6 @@ size_t Peer::resend_frames(protocol::PathId path,
       schedule_now();
     }
   }
-  return max_size;
 }
 
 void Peer::create_repair_sender() {
@@ -374,24 +393,20 @@ void Peer::on_repair_request(paths::Retransmission request) {
 
 void Peer::take_frames(const HoldPool::Predicate& predicate, HoldQueue& output) {
   HoldPool& pool = context_.hold_pool;
-  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
-    HoldQueue& queue = backlog_.edit_queue(lane);
+  backlog_.edit_queues([&](HoldQueue& queue) {
     HoldQueue kept;
     while (!queue.empty()) {
       HeldFrame* frame = pool.pop(queue);
       pool.push(predicate(*frame) ? output : kept, frame);
     }
-    while (!kept.empty()) {
-      pool.push(queue, pool.pop(kept));
-    }
-  }
+    pool.append_frames(queue, kept);
+  });
   schedule_now();
 }
 
 void Peer::direct_held_broadcasts(uint32_t vni, std::span<const wire::MacAddress> vms) {
   HoldPool& pool = context_.hold_pool;
-  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
-    HoldQueue& queue = backlog_.edit_queue(lane);
+  backlog_.edit_queues([&](HoldQueue& queue) {
     HoldQueue output;
     while (!queue.empty()) {
       HeldFrame* frame = pool.pop(queue);
@@ -411,10 +426,8 @@ void Peer::direct_held_broadcasts(uint32_t vni, std::span<const wire::MacAddress
       }
       pool.free(frame);
     }
-    while (!output.empty()) {
-      pool.push(queue, pool.pop(output));
-    }
-  }
+    pool.append_frames(queue, output);
+  });
 }
 
 }  // namespace overlay::datapath

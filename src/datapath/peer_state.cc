@@ -40,10 +40,12 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   large_frames_.save(saved);
   resend_log_.save(saved, codec);
   for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
-    if (!backlog_.get_queue(lane).empty()) {
+    if (backlog_.has_frames(lane)) {
       state::LaneBacklog& saved_backlog = *saved.add_backlogs();
       saved_backlog.set_lane(lane);
-      codec.save(backlog_.get_queue(lane), *saved_backlog.mutable_frames());
+      backlog_.visit_queues(lane, [&](const HoldQueue& queue) {
+        codec.save(queue, *saved_backlog.mutable_frames());
+      });
     }
   }
 }
@@ -81,10 +83,12 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec) {
   }
   for (const state::LaneBacklog& saved_backlog : saved.backlogs()) {
     protocol::check_state(saved_backlog.lane() < wire::kLaneCount, "lane index");
-    codec.restore(saved_backlog.frames(), backlog_.edit_queue(saved_backlog.lane()));
+    HoldQueue frames;
+    codec.restore(saved_backlog.frames(), frames);
+    backlog_.append_frames(saved_backlog.lane(), frames);
   }
   apply_policy();
-  if (has_held_frames() || large_frames_.get_unconfirmed_paths() != 0) {
+  if (has_held_frames() || get_lane_demand().unconfirmed_paths != 0) {
     schedule_now();
   }
 }

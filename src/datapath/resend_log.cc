@@ -25,12 +25,10 @@ bool is_same_frame(wire::FrameIdentity identity, const paths::LastFrame& last_fr
          identity.fingerprint == last_frame.fingerprint() && identity.hash == last_frame.hash();
 }
 
-bool has_copy(const SentQueue& queue, uint32_t hash) {
-  const SentFrame* copy = queue.head;
-  while (copy != nullptr && copy->identity.hash != hash) {
-    copy = copy->next;
-  }
-  return copy != nullptr;
+/// False if `copy` can only get a too-big signal on a path with `path_mtu`.
+bool can_deliver(const SentFrame& copy, size_t path_mtu) {
+  return copy.outer_size <= path_mtu || copy.encapsulation->may_omit_tags ||
+         wire::is_fragmentable(copy.get_bytes());
 }
 
 /// Makes the next frame of an empty `queue` follow `last_frame`.
@@ -122,10 +120,10 @@ bool ResendLog::acknowledge_frames(SentQueue& queue, const paths::LastFrame& las
   }
   if (last != nullptr) {
     if (queue.base_digest && missing_sum != 0) {
+      has_found_gap_ = true;
       small_losses_.on_gap(last_frame.path(), *queue.head, *last, missing_sum);
     }
     queue.last_acknowledged = last->identity;
-    queue.repeated_hash = 0;
     queue.uncopied_until = protocol::kDistantPast;
     queue.base_digest = last_frame.digest();
     context_.sent_frames.free_frames(queue, last->next);
@@ -202,7 +200,7 @@ PathSet ResendLog::get_unrepeatable_paths(const protocol::LaneTable& lanes,
     copied_bytes += queues_[path] ? queues_[path]->byte_count : 0;
     if (queues_[path] &&
         queues_[path]->uncopied_until > std::max(lanes.get_path(path).get_drained_until(session_),
-                                                 context_.now - kMaxHoldTime)) {
+                                                 context_.now - protocol::kSilenceDuration)) {
       paths |= to_path_set(path);
     }
   }
@@ -251,9 +249,9 @@ void ResendLog::on_final_report(const paths::LastFrame& last_frame) {
   }
 }
 
-std::optional<protocol::MissingFrame> ResendLog::take_overtaken_frames(
+std::optional<protocol::MissingFrame> ResendLog::find_missing_frame(
     const paths::LastFrame& last_frame, Time marker_time, Time drained_until, size_t path_mtu,
-    const LossHandler& on_loss) {
+    const std::function<bool(const protocol::MissingFrame&)>& should_repeat) {
   SentQueue& queue = get_queue(last_frame.path());
   if (queue.is_unused && last_frame.hash() != 0) {
     set_base_frame(queue, last_frame);
@@ -262,28 +260,19 @@ std::optional<protocol::MissingFrame> ResendLog::take_overtaken_frames(
     return std::nullopt;
   }
   discard_ambiguous_frames(queue, last_frame.digest());
-  const bool is_found = acknowledge_frames(queue, last_frame, marker_time);
-  const bool is_lost_again = has_copy(queue, queue.repeated_hash);
-  if (is_found && !is_lost_again) {
-    const SentFrame* missing = queue.head;
-    while (missing != nullptr && missing->sent_at <= drained_until) {
-      missing = missing->next;
-    }
-    const protocol::Duration decrease =
-        session_.get_round_trip().get_peak(context_.now) - (context_.now - marker_time);
-    const protocol::Duration timeout = std::clamp(
-        decrease + protocol::kPathTimeout / 2, protocol::kPathTimeout, protocol::kSilenceDuration);
-    if (missing != nullptr && missing->outer_size <= path_mtu &&
-        marker_time - missing->sent_at < timeout) {
-      return protocol::MissingFrame{.sent_at = missing->sent_at,
-                                    .lost_at = missing->sent_at + timeout,
-                                    .outer_size = missing->outer_size};
+  const SentFrame* first_lost =
+      acknowledge_frames(queue, last_frame, marker_time) ? queue.head : nullptr;
+  const SentFrame* copy = first_lost;
+  while (copy != nullptr && (copy->sent_at <= drained_until || !can_deliver(*copy, path_mtu))) {
+    copy = copy->next;
+  }
+  if (copy != nullptr) {
+    const protocol::MissingFrame missing = {copy->sent_at, copy->outer_size, copy->is_repeat};
+    if (should_repeat(missing)) {
+      return missing;
     }
   }
-  const bool is_repeated = is_found && queue.head != nullptr && !is_lost_again;
-  queue.repeated_hash = is_repeated ? queue.head->identity.hash : queue.repeated_hash;
-  take_frames(last_frame.path(), is_found ? queue.head : nullptr,
-              is_repeated ? drained_until : protocol::kNever, on_loss);
+  take_frames(last_frame.path(), first_lost, protocol::kNever, nullptr);
   // Whatever the path has delivered, the next frame follows it.
   set_base_frame(queue, last_frame);
   return std::nullopt;
@@ -349,6 +338,7 @@ void ResendLog::save(state::Peer& saved, HeldFrameCodec& codec) const {
     }
   }
   saved_log.set_uncopied_paths(uncopied_paths);
+  small_losses_.save(saved_log);
 }
 
 void ResendLog::restore(const state::Peer& saved, const HeldFrameCodec& codec) {
@@ -374,6 +364,7 @@ void ResendLog::restore(const state::Peer& saved, const HeldFrameCodec& codec) {
     }
   }
   uncopied_paths_ = saved_log.uncopied_paths();
+  small_losses_.restore(saved_log);
 }
 
 }  // namespace overlay::datapath

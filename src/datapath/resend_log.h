@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <utility>
 
 #include "datapath/small_frame_losses.h"
 #include "protocol/path.h"
@@ -12,7 +13,8 @@ class Backlog;
 class HeldFrameCodec;
 
 /// The frames toward one peer that are not yet acknowledged. A dead path and a slow one look the
-/// same, and a fence discards what either still holds, so those frames are sent again.
+/// same, and a fence discards what either still holds, so those frames are sent again. No other
+/// frame is, because its original could still arrive.
 ///
 /// Replies name each path's last delivered frame by its hash. Equal frames are told apart by the
 /// path's digest, which is the sum of the hashes. Where that fails, the latest of them counts as
@@ -37,6 +39,14 @@ class ResendLog {
   void add_frame(protocol::PathId path, uint8_t lane,
                  const std::shared_ptr<const Encapsulation>& encapsulation,
                  const ValidatedFrame& frame, size_t outer_size);
+  /// True if a reply since the last call has shown a lost frame before a delivered one.
+  bool take_gap_flag() { return std::exchange(has_found_gap_, false); }
+  /// The frame that was last added to `path` repeats a lost one.
+  void mark_repeat(protocol::PathId path) {
+    if (has_frames(path)) {
+      queues_[path]->tail->is_repeat = true;
+    }
+  }
 
   /// Frees the copies that `status` acknowledges. Returns the paths whose last frame it lacks.
   protocol::PathSet on_lease_reply(const paths::Status& status);
@@ -49,17 +59,12 @@ class ResendLog {
   /// first, and frees all its copies. No delivered frame was sent after `last_delivery`.
   void take_lost_frames(const paths::LastFrame& last_frame, protocol::Time last_delivery,
                         protocol::Time drained_until, const LossHandler& on_loss);
-  /// The same for a path that has carried the marker of `marker_time`. If it has also carried a
-  /// later frame, the lost ones would arrive out of order, and so are given up.
-  ///
-  /// A marker also overtakes frames when the route gets shorter. Missing frames that fit `path_mtu`
-  /// are therefore kept until a marker follows the oldest by kPathTimeout, or by more if the round
-  /// trip has just fallen. Returns that frame, or nothing if the frames are settled.
-  std::optional<protocol::MissingFrame> take_overtaken_frames(const paths::LastFrame& last_frame,
-                                                              protocol::Time marker_time,
-                                                              protocol::Time drained_until,
-                                                              size_t path_mtu,
-                                                              const LossHandler& on_loss);
+  /// For the report of the marker of `marker_time`: the oldest of the path's last frames that it
+  /// did not find. Their copies stay for a fence. Returns nothing if the frames are given up,
+  /// because they exceed `path_mtu`, `should_repeat` is false or a later frame has arrived.
+  std::optional<protocol::MissingFrame> find_missing_frame(
+      const paths::LastFrame& last_frame, protocol::Time marker_time, protocol::Time drained_until,
+      size_t path_mtu, const std::function<bool(const protocol::MissingFrame&)>& should_repeat);
 
   /// `last_frame` is from a marker that followed all frames of its path. If their copies were freed
   /// without an acknowledgement, only this report says what the next frame follows.
@@ -98,6 +103,7 @@ class ResendLog {
   protocol::Time digest_seed_received_at_ = protocol::kDistantPast;
   /// The receiver cannot name their last frames.
   protocol::PathSet unidentified_paths_ = 0;
+  bool has_found_gap_ = false;
   const protocol::PeerSession& session_;
   /// By path. The queues are allocated on first use.
   std::vector<std::unique_ptr<SentQueue>> queues_;

@@ -24,6 +24,8 @@ struct SentFrame {
   uint16_t size = 0;
   uint16_t outer_size = 0;
   uint8_t lane = 0;
+  /// An earlier transmission of the frame was lost.
+  bool is_repeat = false;
 
   wire::Bytes get_bytes() const { return {reinterpret_cast<const uint8_t*>(this + 1), size}; }
   static uint64_t get_hash(const SentFrame& copy) { return copy.identity.hash; }
@@ -39,9 +41,6 @@ struct SentQueue {
   /// The receiver's digest once it has every frame before `head`, if that is known.
   std::optional<uint32_t> base_digest;
   wire::FrameIdentity last_acknowledged;
-  /// The hash of the first frame that was sent again after a marker, or 0 if a frame has been
-  /// acknowledged since. One that the path always drops must not be repeated for ever.
-  uint32_t repeated_hash = 0;
   uint32_t byte_count = 0;
   uint32_t frame_count = 0;
   /// Its position among the non-empty queues.

@@ -83,22 +83,20 @@ void SmallFrameLosses::on_gap(protocol::PathId path, const SentFrame& first, con
   if (!loss) {
     loss = find_interval(frames, sizes, missing_sum);
   }
-  if (!loss) {
-    return;
-  }
-  for (const SentFrame* frame : loss->frames) {
-    if (frame->outer_size >= loss->min_size) {
-      add_loss(path, *frame);
+  const SizeLoss candidates = loss.value_or(SizeLoss{frames, 0});
+  for (const SentFrame* frame : candidates.frames) {
+    if (frame->outer_size >= candidates.min_size) {
+      add_loss(path, *frame, /*is_certain=*/loss.has_value());
     }
   }
 }
 
-void SmallFrameLosses::add_loss(protocol::PathId path, const SentFrame& frame) {
+void SmallFrameLosses::add_loss(protocol::PathId path, const SentFrame& frame, bool is_certain) {
   if (!is_in_size_range(frame)) {
     return;
   }
   if (losses_.size() == kMaxLossCount) {
-    ++context_.counters[kHeaderLogOverflow];
+    context_.counters[kHeaderLogOverflow] += is_certain ? 1 : 0;
     return;
   }
   const Encapsulation& encapsulation = *frame.encapsulation;
@@ -112,12 +110,14 @@ void SmallFrameLosses::add_loss(protocol::PathId path, const SentFrame& frame) {
                                 .trailer = wire::load_mac(
                                     frame.get_bytes().last(wire::kDirectedTrailerSize).data())},
                      .sent_at = frame.sent_at,
-                     .outer_size = frame.outer_size,
                      .min_overhead = static_cast<uint16_t>(wire::kOuterHeaderSize + smallest.size),
-                     .path = path});
+                     .path = path,
+                     .is_certain = is_certain});
+  paths_ |= protocol::to_path_set(path);
 }
 
 void SmallFrameLosses::settle_losses(protocol::LaneTable& lanes) {
+  paths_ = 0;
   std::erase_if(losses_, [&](Loss& loss) {
     protocol::Path& path = lanes.edit_path(loss.path);
     protocol::PathMtu& mtu = path.get_mtu();
@@ -132,22 +132,51 @@ void SmallFrameLosses::settle_losses(protocol::LaneTable& lanes) {
         return true;
       }
       mtu.start_check();
+      paths_ |= protocol::to_path_set(loss.path);
       return false;
     }
     loss.signal.max_frame_size = mtu.get_limit() - loss.min_overhead;
     loss.signal.is_suspected = loss.signal.frame_size <= loss.signal.max_frame_size;
+    if (loss.signal.is_suspected && !loss.is_certain) {
+      return true;
+    }
     ++context_.counters[loss.signal.is_suspected ? kTooBigSuspected : kTooBigLate];
     context_.too_big_signals.push_back(std::move(loss.signal));
     return true;
   });
 }
 
-protocol::PathSet SmallFrameLosses::get_paths() const {
-  protocol::PathSet paths = 0;
+void SmallFrameLosses::save(state::ResendLog& saved) const {
   for (const Loss& loss : losses_) {
-    paths |= protocol::to_path_set(loss.path);
+    state::SmallFrameLoss& saved_loss = *saved.add_small_losses();
+    saved_loss.set_path(loss.path);
+    saved_loss.set_is_certain(loss.is_certain);
+    state::HeaderRecord& record = *saved_loss.mutable_record();
+    record.set_vni(loss.signal.vni);
+    record.set_sent_at(protocol::write_time(loss.sent_at));
+    record.set_frame_size(loss.signal.frame_size);
+    record.set_min_overhead(loss.min_overhead);
+    record.set_headers(loss.signal.headers.data(), loss.signal.headers.size());
+    record.set_trailer(loss.signal.trailer);
   }
-  return paths;
+}
+
+void SmallFrameLosses::restore(const state::ResendLog& saved) {
+  for (const state::SmallFrameLoss& loss : saved.small_losses()) {
+    const state::HeaderRecord& record = loss.record();
+    protocol::check_state(
+        loss.path() < protocol::kPathCount && record.headers().size() == HeaderRecord::kHeadersSize,
+        "small frame loss");
+    losses_.push_back({.signal = {.vni = record.vni(),
+                                  .headers = {record.headers().begin(), record.headers().end()},
+                                  .frame_size = record.frame_size(),
+                                  .trailer = record.trailer()},
+                       .sent_at = protocol::read_time(record.sent_at()),
+                       .min_overhead = static_cast<uint16_t>(record.min_overhead()),
+                       .path = static_cast<protocol::PathId>(loss.path()),
+                       .is_certain = loss.is_certain()});
+    paths_ |= protocol::to_path_set(loss.path());
+  }
 }
 
 }  // namespace overlay::datapath

@@ -165,7 +165,7 @@ void InboundPaths::fence_silent_paths(const paths::FenceRequest& request, Time i
   PathSet silent_paths = 0;
   visit_paths(request.paths() & ~request.reported_paths() & ~fenced_paths_, [&](PathId path) {
     if (issued_at > heard_at_[path] && issued_at >= incarnation_changed_at_ &&
-        get_idle_time(path, now) > kPathTimeout / 2) {
+        (get_idle_time(path, now) > kPathTimeout / 2 || has_path(request.lossy_paths(), path))) {
       silent_paths |= to_path_set(path);
     }
   });

@@ -74,6 +74,12 @@ std::optional<paths::LanesEntry> LaneRecord::find_lanes(wire::Ipv4Address peer) 
   return find_entry({RecordKind::kLane, peer, worker_index_});
 }
 
+paths::LanesEntry LaneRecord::get_last_lanes(wire::Ipv4Address peer) const {
+  return parse_entry<paths::LanesEntry>(
+             record_.find_entry({RecordKind::kLane, peer, worker_index_}))
+      .value_or(paths::LanesEntry());
+}
+
 bool LaneRecord::has_unleased_epoch(wire::Ipv4Address peer) {
   return find_entry({RecordKind::kLane, peer, kUnleasedIndex}).has_value();
 }

@@ -31,6 +31,8 @@ class LaneRecord {
 
   /// This worker's entry for `peer` in this epoch.
   std::optional<paths::LanesEntry> find_lanes(wire::Ipv4Address peer);
+  /// The same, for any epoch. It is empty if there is none.
+  paths::LanesEntry get_last_lanes(wire::Ipv4Address peer) const;
   /// True if a worker has recorded that no frame of an earlier epoch can reach `peer`.
   bool is_settled(wire::Ipv4Address peer);
   /// Call before a frame is sent on a path that the entry names.

@@ -16,6 +16,9 @@ constexpr Duration kMaxRefusalAge = 1s;
 /// How long the other paths are assumed to stay too small, and how often one that a lane has left
 /// for its size is measured again.
 constexpr Duration kNarrowPathAge = 4s;
+/// Losses that no outage explains put at most this many paths in quarantine, so that steady loss
+/// leaves enough of them for the lanes.
+constexpr int kMaxQuarantinedPathCount = 4;
 
 /// Asking other paths for one byte more than the lane's MTU settles the frames of all sizes.
 uint16_t get_scan_size(const PathMtu& lane_mtu, uint16_t frame_size) {
@@ -63,6 +66,38 @@ bool LaneTable::is_flushed(wire::FormatSet formats, const PeerSession& session, 
 }
 
 bool LaneTable::has_suspect_path() const { return paths_.select_paths(&Path::is_suspect) != 0; }
+
+PathSet LaneTable::get_quarantined_paths(Time now) const {
+  return paths_.select_paths([&](const Path& path) { return path.is_quarantined(now); });
+}
+
+bool LaneTable::has_alternative(PathId path, const PeerSession& session, Time now) const {
+  const PathSet unavailable_paths = paths_.select_paths([&](const Path& other) {
+    return other.is_quarantined(now) || other.is_fence_requested() ||
+           other.get_health() >= Path::Health::kDead;
+  });
+  return (get_allowed_paths(get_port_index(path), session.get_target()) & ~unavailable_paths &
+          ~to_path_set(path)) != 0;
+}
+
+bool LaneTable::should_repeat(PathId id, const MissingFrame& frame, const PeerSession& session,
+                              Time now) const {
+  const Path& path = paths_[id];
+  if (path.is_quarantined(now) || path.get_last_sent() + kSilenceDuration <= now) {
+    return true;
+  }
+  const bool is_outage =
+      frame.sent_at <= std::max({paused_at_, session.get_resumed_at(), path.get_failed_at()});
+  // Without another path, every frame would wait for the end of the quarantine.
+  return has_alternative(id, session, now) &&
+         (is_outage || (!frame.is_repeat &&
+                        std::popcount(get_quarantined_paths(now)) < kMaxQuarantinedPathCount));
+}
+
+void LaneTable::start_quarantine(PathId path) {
+  edit_path(path).set_quarantine_end(paths_[path].get_last_sent() + kSilenceDuration);
+  write_record();
+}
 
 bool LaneTable::is_narrow(PathId path, Time now) const {
   const PathMtu& mtu = paths_[path].get_mtu();
@@ -125,7 +160,8 @@ bool LaneTable::search_wider_path(size_t index, uint16_t size, const PeerSession
   uint16_t widest_limit = 0;
   visit_paths(get_allowed_paths(index, get_format(lane.get_path())), [&](PathId id) {
     const Path& path = paths_[id];
-    if (id != lane.get_path() && !path.get_mtu().has_rejected(size, now - kNarrowPathAge)) {
+    if (id != lane.get_path() && !path.is_quarantined(now) &&
+        !path.get_mtu().has_rejected(size, now - kNarrowPathAge)) {
       unknown_paths |= to_path_set(id);
       is_any_answering |= path.get_health() < Path::Health::kDead;
       if (path.is_healthy() && path.get_mtu().get_passed_at() >= since &&
@@ -171,15 +207,19 @@ void LaneTable::add_scan_demands(const Lane& lane, Time now, PathDemands& demand
 PathId LaneTable::get_home_path(size_t lane, const PeerSession& session) const {
   const wire::Format format = session.get_target();
   // Toward an unmanaged peer, the hash is the only defence against a dead path.
-  if (is_spread_ || session.is_unleased() || session.may_be_unmanaged()) {
+  if (spread_ == Spread::kAllPorts || session.is_unleased() || session.may_be_unmanaged()) {
     return make_path_id(format, lane);
+  }
+  if (spread_ == Spread::kWithSparePort) {
+    const size_t spare_port = record_.get_dscp_classes().get_range(0).count - 1;
+    return make_path_id(format, lane == spare_port ? 0 : lane);
   }
   // The formats get different ports, because the receiver has one digest for each port.
   return make_path_id(format, record_.get_dscp_classes().get_range(lane).select_index(
                                   (wire::mix_bits(peer_) >> 32) + format));
 }
 
-PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
+PathId LaneTable::select_path(size_t index, const PeerSession& session, Time now) const {
   const Lane& lane = lanes_[index];
   const PathId current = lane.get_path();
   const wire::Format format = session.get_target();
@@ -189,7 +229,7 @@ PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
   }
   const auto is_usable = [&](PathId path) {
     // While frames still arrive, lost markers are no reason to leave.
-    return paths_[path].is_healthy() ||
+    return (paths_[path].is_healthy() && !paths_[path].is_quarantined(now)) ||
            (path == current && !paths_[path].is_blocked() && !is_drained(lane, session) &&
             lane.get_awaited_size() == 0);
   };
@@ -201,7 +241,8 @@ PathId LaneTable::select_path(size_t index, const PeerSession& session) const {
     return is_working(path) && lane.is_wide_enough(paths_[path].get_mtu());
   };
   const auto is_slow = [&](PathId path) {
-    return paths_[path].get_health() == Path::Health::kSlow && has_answered(path);
+    return paths_[path].get_health() == Path::Health::kSlow && !paths_[path].is_quarantined(now) &&
+           has_answered(path);
   };
   const PathId home = get_home_path(index, session);
   if (is_wide(home)) {
@@ -255,7 +296,7 @@ void LaneTable::advance_lane(size_t index, const PeerSession& session, const Lan
   const PathId current = lane.get_path();
   lane.on_mtu_lowered(std::max(paths_[current].get_mtu().get_lowered_at(), failed_at_));
   const Path& path = paths_[current];
-  const PathId preferred = select_path(index, session);
+  const PathId preferred = select_path(index, session, now);
   // A port that is not known to carry the waiting frame would add a drain and another measurement.
   const bool must_finish_measurement =
       lane.get_awaited_size() > paths_[preferred].get_mtu().get_limit() &&
@@ -292,7 +333,9 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
                                            Time now) {
   load_record();
   collect_send_times();
-  is_spread_ |= was_spread_ && now - record_.get_start_time() < kLeaseDuration;
+  if (was_spread_ && now - record_.get_start_time() < kLeaseDuration) {
+    spread_ = std::max(spread_, Spread::kWithSparePort);
+  }
   const bool may_pause = demand.may_pause && is_enabled(Safeguard::kLanePause);
   if (!may_pause || session.is_unleased() ||
       !session.get_monitor(session.get_target()).needs_reply()) {
@@ -304,6 +347,7 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
     // A distant pair's window is nearly full without an outage, so each lost reply would pause it.
     paused_paths_ |= demand.full_window_paths;
   }
+  paused_at_ = is_paused() ? now : paused_at_;
   Changes changes;
   visit_paths(paths_.get_used_paths(), [&](PathId path) {
     changes.has_path_failed |= edit_path(path).update_health(session, now);
@@ -373,8 +417,8 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
 
   const PathId next_id = next_paths_[index];
   Path& next = edit_path(next_id);
-  demands[next_id].needs_answer |=
-      next.is_fenced() || !next.is_healthy() || !is_vetted(index, next_id, session);
+  demands[next_id].needs_answer |= (next.is_fenced() && !next.is_quarantined(now)) ||
+                                   !next.is_healthy() || !is_vetted(index, next_id, session);
   demands[next_id].is_urgent |= has_held_frames;
   if (has_held_frames && has_lane(demand.large_frame_lanes, index) &&
       demands[next_id].needs_answer && !next.get_mtu().is_measured()) {
@@ -382,10 +426,12 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
     next.get_mtu().start_check();
   }
   if (next_id != lane.get_path() && is_vetted(index, next_id, session) &&
+      !next.is_quarantined(now) &&
       ((next.is_healthy() && session.get_round_trip().is_prompt(next.get_round_trip())) ||
        path.get_health() == Path::Health::kDead)) {
     current.has_replacement = true;
-  } else if (!path.is_healthy() || !is_vetted(index, next_id, session)) {
+  } else if (!path.is_healthy() || !is_vetted(index, next_id, session) ||
+             next.is_quarantined(now)) {
     add_survey_demands(index, session, demands);
   }
   if (next_id != lane.get_path() && (is_leaving || session.can_send(get_format(next_id), now))) {
@@ -464,6 +510,10 @@ Time LaneTable::send_requests(const LaneDemand& demand, bool is_active,
   }
   if (demand.holding_lanes != 0 || demand.flushed_formats != 0) {
     deadline = std::min(deadline, earlier_epoch_.send_requests(record_, environment));
+    visit_paths(paths_.get_used_paths(), [&](PathId path) {
+      const Time end = paths_[path].get_quarantine_end();
+      deadline = end > now ? std::min(deadline, end) : deadline;
+    });
   }
   visit_paths(demand.unconfirmed_paths, [&](PathId path) {
     demands[path].needs_measurement = true;
@@ -479,6 +529,8 @@ Time LaneTable::send_requests(const LaneDemand& demand, bool is_active,
   for (size_t path = 0; path < kPathCount; ++path) {
     if (has_path(paths_.get_used_paths(), path) || demands[path].needs_drain) {
       demands[path].is_moving = demand.is_moving;
+      demands[path].has_alternative =
+          paths_[path].is_healthy() || has_alternative(path, session, now);
       deadline = std::min(deadline, edit_path(path).send_markers(demands[path], environment));
     }
   }
@@ -513,10 +565,14 @@ Time LaneTable::send_fence_request(const PathDemands& demands, const PathEnviron
     wire::ControlMessage request = fence_timer_.make_request(kPathFenceRequest, session, now);
     fence_cookie_ = has_new_path ? request.cookie : fence_cookie_;
     request.cookie = fence_cookie_;
+    // The receiver requires a cookie from after the path's last marker. That marker's own reply has
+    // the time of its arrival, and any marker that follows this request arrives later still.
+    ++request.cookie.time_ns;
     request.nonce = to_nonce(fence_requested_at_);
     paths::FenceRequest payload;
     payload.set_paths(paths);
     payload.set_reported_paths(paths_.select_paths(&Path::is_fence_reported));
+    payload.set_lossy_paths(paths_.select_paths(&Path::has_lost_frames));
     payload.set_expired_paths(paths & paths_.select_paths([&](const Path& path) {
       return path.get_last_sent() + kSilenceDuration <= now;
     }));

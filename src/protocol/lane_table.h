@@ -48,10 +48,17 @@ struct LaneDemand {
 ///
 /// A lane prefers the session's format. Every path in use costs probes and markers, so the lanes
 /// share one source port until the peer's traffic is worth spreading, and each then prefers its
-/// own. A lane takes another port while that path is silent, or too small for its frames.
+/// own. A lane takes another port while that path is silent, in quarantine, or too small for its
+/// frames.
 class LaneTable {
  public:
   enum class Fit : uint8_t { kFits, kTooBig, kUnknown };
+  enum class Spread : uint8_t {
+    kOnePort,
+    /// One port stays unused, so that the lanes have a path after an outage has hit all others.
+    kWithSparePort,
+    kAllPorts,
+  };
 
   struct Changes {
     /// Lanes with traffic that changed their format, or only their source port.
@@ -73,7 +80,7 @@ class LaneTable {
 
   /// The path that the lane prefers.
   PathId get_home_path(size_t lane, const PeerSession& session) const;
-  void set_spread(bool is_spread) { is_spread_ = is_spread; }
+  void set_spread(Spread spread) { spread_ = spread; }
 
   bool can_send(size_t lane, const PeerSession& session, Time now) const;
   /// True while lanes hold their frames because the peer does not answer.
@@ -86,6 +93,11 @@ class LaneTable {
   bool has_suspect_path() const;
   /// The paths whose fence has been requested.
   PathSet get_fence_paths() const { return fence_paths_; }
+  /// True if `path` should be fenced in order to send `frame` and its successors again.
+  bool should_repeat(PathId path, const MissingFrame& frame, const PeerSession& session,
+                     Time now) const;
+  /// Call before frames of the fenced `path` are sent again.
+  void start_quarantine(PathId path);
   /// True if a path to the peer is known to carry more than the healthy path `path`.
   bool is_narrow(PathId path, Time now) const;
 
@@ -124,13 +136,17 @@ class LaneTable {
 
   void load_record();
   void write_record();
+  void restore_quarantines();
+  PathSet get_quarantined_paths(Time now) const;
+  /// See PathDemand.
+  bool has_alternative(PathId path, const PeerSession& session, Time now) const;
   /// Toward an unmanaged peer, each lane of the earlier epoch took its own port in the old format.
   /// The lanes must drain those paths before they leave them. Call before the first frame.
   void inherit_unleased_paths();
   bool is_drained(const Lane& lane, const PeerSession& session) const;
   /// The paths of the lane's DSCP class and of the default class.
   PathSet get_allowed_paths(size_t lane, wire::Format format) const;
-  PathId select_path(size_t lane, const PeerSession& session) const;
+  PathId select_path(size_t lane, const PeerSession& session, Time now) const;
   /// False while `next` has not answered since the lane's own or preferred path fell silent.
   bool is_vetted(size_t lane, PathId next, const PeerSession& session) const;
   /// True if the lane's frames may be larger than `next` is known to carry.
@@ -168,7 +184,9 @@ class LaneTable {
   RequestTimer fence_timer_;
   wire::Cookie fence_cookie_;
   PathSet paused_paths_ = 0;
-  bool is_spread_ = false;
+  /// When `paused_paths_` last had a path.
+  Time paused_at_ = kDistantPast;
+  Spread spread_ = Spread::kOnePort;
   /// The previous process had spread the lanes, so they stay so until the rate is known.
   bool was_spread_ = false;
   bool is_loaded_ = false;

@@ -9,6 +9,7 @@ void LaneTable::load_record() {
   if (std::exchange(is_loaded_, true)) {
     return;
   }
+  restore_quarantines();
   const std::optional<paths::LanesEntry> entry = record_.find_lanes(peer_);
   if (entry && entry->lane_paths().size() == kLaneCount) {
     PathSet used_paths = 0;
@@ -26,6 +27,13 @@ void LaneTable::load_record() {
   }
 }
 
+void LaneTable::restore_quarantines() {
+  const paths::LanesEntry entry = record_.get_last_lanes(peer_);
+  for (const auto& [path, end] : entry.quarantine_ends()) {
+    edit_path(path % kPathCount).set_quarantine_end(Time(Duration(end)));
+  }
+}
+
 void LaneTable::inherit_unleased_paths() {
   if (record_.has_unleased_epoch(peer_)) {
     for (size_t lane = 0; lane < kLaneCount; ++lane) {
@@ -40,6 +48,11 @@ void LaneTable::write_record() {
     entry.mutable_lane_paths()->push_back(static_cast<char>(lane.get_path()));
   }
   entry.set_covers_all_workers(true);
+  visit_paths(paths_.get_used_paths(), [&](PathId path) {
+    if (const Time end = paths_[path].get_quarantine_end(); end > record_.get_start_time()) {
+      (*entry.mutable_quarantine_ends())[path] = write_time(end);
+    }
+  });
   record_.put_lanes(peer_, std::move(entry));
   is_recorded_ = true;
 }
@@ -71,6 +84,7 @@ void LaneTable::restore(const state::Peer& saved, uint16_t link_mtu, Time now) {
     check_state(saved_path.id() < kPathCount, "path");
     edit_path(saved_path.id()).restore(saved_path, link_mtu, now);
   }
+  restore_quarantines();
 }
 
 }  // namespace overlay::protocol

@@ -110,6 +110,7 @@ bool Path::update_health(const PeerSession& session, Time now) {
               (session.is_in_doubt(get_format(id_)) && !session.is_peer_overloaded()))) {
     is_suspect_ = true;
   }
+  has_lost_frames_ &= is_suspect_ && !session.is_handed_back();
   if (health_ == Health::kAnswering && now >= get_silence_time(session, now)) {
     health_ = Health::kSilent;
     failed_at_ = silent_since_ = now;
@@ -181,7 +182,7 @@ Time Path::send_markers(const PathDemand& demand, const PathEnvironment& environ
   // A host that was managed a moment ago still has its agent, which can settle earlier frames.
   const bool can_mark =
       session.can_mark(get_format(id_)) || (session.is_unleased() && needs_probes);
-  if (!can_mark || (!needs_marker && !needs_probes)) {
+  if (!can_mark || has_lost_frames_ || (!needs_marker && !needs_probes)) {
     round_time_ = kNever;
     return deadline;
   }
@@ -264,7 +265,7 @@ void Path::send_round(const PathDemand& demand, const PathEnvironment& environme
     }
     marker.probe_size = 0;
   }
-  if (fence_ == Fence::kGranted) {
+  if (is_fenced() && !is_quarantined(environment.now)) {
     paths::Marker payload;
     payload.set_lifts_fence(true);
     set_payload(marker, payload);
@@ -300,7 +301,9 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
       may_be_size_loss_ = missing_frame->outer_size > kMinPathMtu && is_healthy() &&
                           missing_frame->sent_at > std::max(failed_at_, session.get_resumed_at());
       is_suspect_ = is_loss_reported_ = true;
-      recheck_at_ = std::min(now + kRecheckInterval, missing_frame->lost_at);
+      const Time lost_at = missing_frame->sent_at + kPathTimeout;
+      has_lost_frames_ |= request_time >= lost_at || missing_frame->outer_size > mtu_.get_limit();
+      recheck_at_ = std::min(now + kRecheckInterval, lost_at);
     } else {
       recheck_at_ = kDistantPast;
       may_be_size_loss_ = false;
@@ -339,8 +342,8 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
   if (has_probes_) {
     mtu_.on_round_complete(link_mtu, request_time);
   }
-  // The digests of a fenced path say nothing about its MTU.
-  return is_fenced ? RoundResult::kNone
+  // The digests of a fenced path say nothing about its MTU until the discarded frames are known.
+  return is_fenced && request_time >= quarantine_end_ ? RoundResult::kNone
          : has_probes_ && !mtu_.needs_round() && mtu_.get_measured_at() == request_time
              ? RoundResult::kMeasured
              : RoundResult::kMarked;
@@ -349,12 +352,16 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
 Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) const {
   // A fence on a path without frames of this epoch would discard those of an earlier one too soon.
   const bool needs_proof = (demand.needs_drain || is_suspect_) && !is_drained(session);
-  const bool is_undrainable = health_ >= Health::kDead ||
-                              (health_ == Health::kSilent && !session.is_peer_overloaded()) ||
-                              !session.can_mark(get_format(id_));
+  const bool is_undrainable =
+      health_ >= Health::kDead || has_lost_frames_ || !session.can_mark(get_format(id_)) ||
+      (health_ == Health::kSilent && !session.is_peer_overloaded() && demand.has_alternative);
   if (fence_ != Fence::kNone || !needs_proof || !is_undrainable || session.is_unleased() ||
       (get_format(id_) == wire::kOldFormat && session.is_handed_back())) {
     return kNever;
+  }
+  const Time retry_at = fence_time_ + RoundTripEstimator::kMinTimeout * (1 << refusal_count_);
+  if (has_lost_frames_) {
+    return retry_at;
   }
   // What a fence discards has therefore taken kPathTimeout longer than the request.
   // Without a better path, a slow one is given the time to answer, but not the copies' lifetime.
@@ -363,8 +370,7 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
       (demand.has_replacement ? Duration{} : std::min(2 * round_trip_, kSilenceDuration));
   const Time harmless_at =
       is_repeatable_ ? kDistantPast : std::min(get_loss_time(), last_sent_ + kSilenceDuration);
-  return std::max({last_sent_ + timeout, harmless_at,
-                   fence_time_ + RoundTripEstimator::kMinTimeout * (1 << refusal_count_)});
+  return std::max({last_sent_ + timeout, harmless_at, retry_at});
 }
 
 void Path::on_fence_requested(Time now) {
@@ -378,6 +384,8 @@ void Path::on_fence_refused(Time now) {
     refusal_count_ += !is_fence_reported() && refusal_count_ < kMaxRefusalDoublingCount;
     fence_ = Fence::kNone;
     fence_time_ = now;
+    // A marker that was still in flight explains one refusal. After two, the frames have arrived.
+    has_lost_frames_ &= refusal_count_ < 2;
   }
 }
 
@@ -400,6 +408,7 @@ void Path::on_fence_reported(const wire::ControlMessage& reply, const PeerSessio
 
 void Path::on_fence_granted(Time request_time, Time now) {
   fence_ = Fence::kGranted;
+  has_lost_frames_ = false;
   fence_time_ = now;
   advance_time(fenced_until_, request_time);
 }

@@ -26,6 +26,8 @@ struct PathDemand {
   bool is_holding = false;
   /// Its lanes have found another path that answers.
   bool has_replacement = false;
+  /// Its lanes have another path that is neither dead nor in quarantine.
+  bool has_alternative = true;
   /// A move waits for the peer.
   bool is_moving = false;
   PathMtu::Hints hints;
@@ -34,9 +36,9 @@ struct PathDemand {
 /// The oldest frame that a marker did not find at the receiver, and may only have overtaken.
 struct MissingFrame {
   Time sent_at;
-  /// A marker from this time on proves its loss.
-  Time lost_at;
   size_t outer_size;
+  /// It was itself the repeat of a lost frame.
+  bool is_repeat;
 };
 
 /// What a path needs in order to send.
@@ -53,6 +55,9 @@ struct PathEnvironment {
 /// There are two proofs that a frame can no longer overtake or be overtaken: a marker sent behind
 /// it was answered, or the receiver has fenced the path. No timeout is a proof. A timeout only
 /// decides to ask for a fence, which then lasts until a later marker has come through the path.
+///
+/// Only a fence allows a frame to be sent again. A marker overtakes frames when the route gets
+/// shorter, so the path is then in quarantine: no marker lifts its fence within their lifetime.
 class Path {
  public:
   enum class Health : uint8_t {
@@ -73,7 +78,7 @@ class Path {
   bool is_healthy() const { return health_ == Health::kAnswering; }
   /// No frame may be sent, because it would be lost or discarded.
   bool is_blocked() const {
-    return fence_ != Fence::kNone ||
+    return fence_ != Fence::kNone || has_lost_frames_ ||
            (is_suspect_ && !takes_overflow_ && (!is_healthy() || is_pausing()));
   }
   /// False once it has answered no marker for a packet's lifetime, so that its frames are lost.
@@ -91,6 +96,13 @@ class Path {
   /// See LaneDemand::may_pause.
   void set_pausing(bool may_pause) { may_pause_ = may_pause; }
   bool is_fenced() const { return fence_ == Fence::kGranted; }
+  /// True if it is in quarantine, or awaits the fence that will begin one.
+  bool is_quarantined(Time now) const {
+    return has_lost_frames_ || (is_fenced() && now < quarantine_end_);
+  }
+  bool has_lost_frames() const { return has_lost_frames_; }
+  Time get_quarantine_end() const { return quarantine_end_; }
+  void set_quarantine_end(Time time) { quarantine_end_ = time; }
   /// When it last became silent.
   Time get_failed_at() const { return failed_at_; }
   bool is_suspect() const { return is_suspect_; }
@@ -133,7 +145,8 @@ class Path {
 
   enum class RoundResult : uint8_t { kNone, kMarked, kMeasured };
   /// `is_fenced` is the receiver's state of the path after the marker. With a `missing_frame`,
-  /// the marker drains nothing.
+  /// the marker drains nothing, and the path is fenced once that is kPathTimeout old or
+  /// known to exceed the MTU.
   RoundResult on_marker_reply(const wire::ControlMessage& reply, bool is_fenced,
                               PeerSession& session, uint16_t link_mtu, Time now,
                               std::optional<MissingFrame> missing_frame = std::nullopt);
@@ -179,6 +192,7 @@ class Path {
   /// When the last marker reply arrived.
   Time replied_at_ = kDistantPast;
   Time fenced_until_ = kDistantPast;
+  Time quarantine_end_ = kDistantPast;
   /// When `fence_` last changed.
   Time fence_time_ = kDistantPast;
   Time failed_at_ = kDistantPast;
@@ -206,6 +220,8 @@ class Path {
   bool is_suspect_ = false;
   /// The receiver has reported that.
   bool is_loss_reported_ = false;
+  /// A marker has confirmed that. A further one would void the fence request.
+  bool has_lost_frames_ = false;
   /// The missing frame may have exceeded the MTU, which must not delay smaller frames.
   bool may_be_size_loss_ = false;
   bool may_pause_ = false;

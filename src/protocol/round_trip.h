@@ -81,15 +81,12 @@ class RoundTripEstimator {
     }
     if (now - std::min(sample, kMaxRoundDuration) >= round_started_at_) {
       sample_limit_ = std::max(2 * get_timeout(0, now), round_minimum_);
-      // The timeout also follows the other peers, which say nothing about this one's route.
-      peak_limit_ = std::max(2 * kMaxTimeout, round_minimum_);
       round_started_at_ = now;
       round_minimum_ = sample;
     }
     round_minimum_ = std::min(round_minimum_, sample);
     sample = std::min(sample, sample_limit_);
     host_.add_sample(sample, slow_at_, now);
-    update_peak(std::min(sample, peak_limit_), now);
     latest_ = sample;
     sampled_at_ = now;
     sample = std::min(sample, kMaxTimeout);
@@ -105,6 +102,7 @@ class RoundTripEstimator {
   PeerCongestion& get_congestion() { return congestion_; }
   const PeerCongestion& get_congestion() const { return congestion_; }
   Duration get_smoothed() const { return smoothed_; }
+  Duration get_variation() const { return variation_; }
   Duration get_host_smoothed(Time now) const { return host_.get_smoothed(now); }
   /// How late a reply may be only because this host and its peers are short of CPU time.
   Duration get_overload_delay(Time now) const {
@@ -112,8 +110,6 @@ class RoundTripEstimator {
                     2 * congestion_.get_queue_delay(now));
   }
   Duration get_latest() const { return latest_; }
-  /// The round trip of the slowest route that may still hold packets.
-  Duration get_peak(Time now) const { return now - peak_ > peak_ended_at_ ? latest_ : peak_; }
   /// False if an exchange that took `round_trip` was on a much slower path than the latest one.
   bool is_prompt(Duration round_trip) const { return round_trip <= 2 * latest_ + kPathTimeout / 2; }
   /// For a reply that is no sample, because an earlier one has answered the same request.
@@ -155,25 +151,12 @@ class RoundTripEstimator {
     return std::min(smoothed_ + 4 * variation_, 3 * latest_ + kMaxJitter);
   }
 
-  void update_peak(Duration sample, Time now) {
-    if (now - peak_ > peak_ended_at_) {
-      peak_ = latest_;
-      peak_ended_at_ = kNever;
-    }
-    peak_ = std::max(peak_, sample);
-    peak_ended_at_ = sample + kPathTimeout / 2 >= peak_ ? kNever : std::min(peak_ended_at_, now);
-  }
-
   HostRoundTrip& host_;
   PeerCongestion congestion_;
   Duration smoothed_{};
   Duration variation_{};
   Duration latest_{};
-  Duration peak_{};
-  /// Since when all samples have been much shorter than `peak_`.
-  Time peak_ended_at_ = kNever;
   Duration sample_limit_{};
-  Duration peak_limit_{};
   /// A round ends after one round trip or kMaxRoundDuration.
   Duration round_minimum_{};
   Time round_started_at_ = kDistantPast;

@@ -25,7 +25,7 @@ TEST_F(Lease, ABacklogWaitsWhileItCongestsTheUplink) {
   forward_link.blocked_formats = 0;
   fleet.get_host(0).congestion_threshold = fleet.sent_datagrams.size();
   fleet.advance(200ms);
-  EXPECT_THAT(receiver.received_frames, SizeIs(256));
+  EXPECT_THAT(receiver.received_frames, SizeIs(32));
   fleet.get_host(0).congestion_threshold = SIZE_MAX;
   expect_all_delivered();
 }

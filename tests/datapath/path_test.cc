@@ -16,6 +16,8 @@ using wire::kLaneCount;
 class Paths : public PairTest<STAGE_SWITCHED> {
  protected:
   static constexpr int kFlowCount = 64;
+  /// The last port is the spare one.
+  static constexpr size_t kSpreadPortCount = kLaneCount - 1;
 
   /// Enough traffic for the lanes to spread over the source ports.
   void spread_lanes() {
@@ -90,11 +92,11 @@ class Paths : public PairTest<STAGE_SWITCHED> {
   }
 };
 
-TEST_F(Paths, TheFlowsOfOneAddressPairShareAPortWhileSparseAndUseEveryPortWhenBusy) {
+TEST_F(Paths, TheFlowsOfOneAddressPairShareAPortWhileSparseAndUseAllButOneWhenBusy) {
   send_flows(3s, 2ms);
   EXPECT_THAT(list_used_ports({}), SizeIs(1));
   send_flows(1s, 500us);
-  EXPECT_THAT(list_used_ports(fleet.now() - 100ms), SizeIs(kLaneCount));
+  EXPECT_THAT(list_used_ports(fleet.now() - 100ms), SizeIs(kSpreadPortCount));
   expect_each_flow_delivered();
 }
 
@@ -102,14 +104,14 @@ TEST_F(Paths, DeadPathsAreLeftWithin200MillisecondsAndLoseNoFrame) {
   spread_lanes();
   for (int phase = 0; phase < 5; ++phase) {
     send_flows(6s + phase * 9ms, 2ms);
-    ASSERT_THAT(list_used_ports(fleet.now() - 500ms), SizeIs(kLaneCount));
+    ASSERT_THAT(list_used_ports(fleet.now() - 500ms), SizeIs(kSpreadPortCount));
     ASSERT_THAT(list_bad_ports(schema::BadPath::CAUSE_DEAD), IsEmpty());
     kill_bad_paths();
     send_flows(10ms, 100us);
     send_flows(189ms, 1ms);
     EXPECT_EQ(receiver.received_frames.size(), sent_frames.size()) << "phase " << phase;
     send_flows(1s, 1ms);
-    EXPECT_THAT(list_used_ports(fleet.now() - 1s), SizeIs(12));
+    EXPECT_THAT(list_used_ports(fleet.now() - 1s), SizeIs(kSpreadPortCount - 4));
     EXPECT_THAT(list_bad_ports(schema::BadPath::CAUSE_DEAD), ElementsAre(0, 4, 8, 12));
     forward_link.filter = nullptr;
   }
@@ -222,7 +224,7 @@ TEST_F(Paths, ARestartedSenderResumesEachLaneOnItsPathWithoutAFence) {
   const Time restart_time = fleet.now();
   send_flows(60ms, 100us);
   EXPECT_THAT(find_messages(protocol::kEpochFenceRequest), IsEmpty());
-  EXPECT_THAT(list_used_ports(restart_time), SizeIs(12));
+  EXPECT_THAT(list_used_ports(restart_time), SizeIs(kSpreadPortCount - 4));
   expect_each_flow_delivered();
 }
 
@@ -259,10 +261,10 @@ TEST_F(Paths, ALargeFrameTakesAFullSizePathWhereOneExists) {
   send_flows(100ms, 100us);
   send_flows(400ms, 200us, 1486);
   EXPECT_THAT(list_used_ports(fleet.now() - 50ms), ElementsAre(wire::kFirstLanePort + 5));
-  EXPECT_THAT(list_bad_ports(schema::BadPath::CAUSE_NARROW), SizeIs(kLaneCount - 1));
+  EXPECT_THAT(list_bad_ports(schema::BadPath::CAUSE_NARROW), SizeIs(kSpreadPortCount - 1));
   forward_link.filter = nullptr;
   send_flows(5s, 2ms, 1486);
-  EXPECT_THAT(list_used_ports(fleet.now() - 500ms), SizeIs(kLaneCount));
+  EXPECT_THAT(list_used_ports(fleet.now() - 500ms), SizeIs(kSpreadPortCount));
   EXPECT_THAT(sender.received_frames, IsEmpty());
   expect_each_flow_delivered();
 }

@@ -24,6 +24,46 @@ TEST_F(SmallFrameLoss, LastingFallSignalsEveryFrameAmongManySizes) {
   EXPECT_EQ(sender.received_frames.size() + receiver.received_frames.size(), 251);
 }
 
+TEST_F(SmallFrameLoss, FallBesideAnotherLossSignalsEveryFrame) {
+  forward_link.mtu = 700;
+  forward_link.filter = [&](const Datagram& datagram) {
+    return !datagram.is_tenant_frame() || datagram.decode_header().frame.size() != 14 + 101;
+  };
+  for (int index = 0; index < 10; ++index) {
+    send_frame(1000);
+    send_frame(101);
+    send_frame(100);
+  }
+  fleet.advance(2s);
+  EXPECT_THAT(sender.received_frames, SizeIs(10));
+}
+
+TEST_F(SmallFrameLoss, AnotherLossAloneSignalsNothing) {
+  forward_link.filter = [&](const Datagram& datagram) {
+    return !datagram.is_tenant_frame() || datagram.decode_header().frame.size() != 14 + 101;
+  };
+  send_frame(1000);
+  send_frame(101);
+  send_frame(100);
+  fleet.advance(2s);
+  EXPECT_THAT(sender.received_frames, IsEmpty());
+  EXPECT_THAT(fleet.get_host(0).too_big_events, IsEmpty());
+}
+
+TEST_F(SmallFrameLoss, HandoverDuringTheMeasurementKeepsTheSignal) {
+  forward_link.mtu = 700;
+  send_frame(1000);
+  send_frame(100);
+  fleet.sent_datagrams.clear();
+  for (int step = 0; step < 10'000 && find_messages(MessageType::kMarker).empty(); ++step) {
+    fleet.advance(100us);
+  }
+  ASSERT_THAT(sender.received_frames, IsEmpty());
+  fleet.hand_over(0);
+  fleet.advance(2s);
+  EXPECT_THAT(sender.received_frames, SizeIs(1));
+}
+
 TEST_F(SmallFrameLoss, DipThatEndsBeforeTheAcknowledgementGivesSuspectedEvents) {
   // A retransmission is dropped too.
   forward_link.filter = [&](Datagram& datagram) {

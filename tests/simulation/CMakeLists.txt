@@ -36,8 +36,8 @@ add_simulation_test(informed_old_host --seed 704203 --faults
 add_simulation_test(receipts_after_handover --seed 197 --faults filter)
 add_simulation_test(adopted_hosts --count 300 --share-kernel-port
   --faults stage,adopt,unmanage,filter,busy-filter,delay)
-# An expected failure: journal/bugs/stacked-faults-delay-frames.md.
-add_simulation_test(open_stacked_faults --seed 7116177 --expect "P7 uncontained delay")
+# A filtered path has frames without copies, which are older than a packet's lifetime.
+add_simulation_test(old_frames_without_copies --seed 7116177)
 # A peer resumes from a pause while another is slow, and an outage then drops a frame for it.
 add_simulation_test(pause_beside_slow_peer --seed 7137978)
 add_simulation_test(outages --count 100 --check-resend --faults stage,black-hole)
@@ -48,19 +48,13 @@ add_simulation_test(fence_after_reboot --seed 12309466)
 add_simulation_test(gap_after_expired_copies --seed 386 --check-resend
   --faults stage,partition,black-hole)
 add_simulation_test(replayed_reply_after_handover --seed 12219968 --loss-repair 2)
-# Expected failures: journal/bugs/recovery-exceeds-deadline.md.
-add_simulation_test(open_timeout_between_partitions --seed 437 --expect "P6 lost"
-  --loss-repair 0 --faults stage,partition,black-hole)
-add_simulation_test(open_late_beside_filter --seed 15045862 --expect "P7 uncontained delay")
+add_simulation_test(large_frame_beside_filter --seed 15045862)
 # Late markers of two earlier processes arrive while their successor sends numbered frames.
 add_simulation_test(late_streams --seed 89 --loss-repair 2 --faults worker-change,mtu)
 add_simulation_test(epochs --count 300 --faults worker-change,mtu)
 add_simulation_test(determinism --count 40 --check-determinism)
 # An expected failure: journal/bugs/k27-brief-outage-loss.md.
 add_simulation_test(open_outage_loss --require-resend --expect "P6 lost" --count 5000)
-# An expected failure: journal/bugs/adoption-behind-filter-holds-frames.md.
-add_simulation_test(open_adoption_delay --seed 25 --faults filter --expect "P7 uncontained delay"
-  --count 5000)
 
 # Each test stops at the first seed that breaks the promise, and fails if none does.
 function(add_safeguard_test safeguard violation)
