@@ -1,6 +1,7 @@
 #include "daemon/worker.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -260,8 +261,21 @@ size_t Worker::poll_uplink() {
   is_uplink_backlogged_ = packet_count >= datapath::kBatchSize || uplink_->has_backlog();
   if (packet_count > 0 || is_uplink_backlogged_) {
     uplink_source_.last_input_time = round_time_;
+    log_unused_ecn();
   }
   return packet_count;
+}
+
+void Worker::log_unused_ecn() {
+  const uint64_t count = engine_.get_counters()[datapath::kEcnUnused];
+  if (count != logged_unused_ecn_count_ && round_time_ >= next_ecn_log_time_) [[unlikely]] {
+    spdlog::warn(
+        "worker {} has received {} packets whose outer ECN field contradicts the inner one (RFC "
+        "6040); a device of the underlay may overwrite that field",
+        get_index(), count);
+    logged_unused_ecn_count_ = count;
+    next_ecn_log_time_ = round_time_ + std::chrono::minutes(1);
+  }
 }
 
 // The uplink's queue is the one that all tenants share, so it is emptied first.

@@ -129,6 +129,7 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   /// as much as it can in kMaxReadDuration.
   size_t read_uplink();
   size_t poll_uplink();
+  void log_unused_ecn();
   void wait_for_input(size_t frame_count);
   void arm_idle_devices(protocol::Duration idle_duration);
   bool arm_if_idle(Source& source, protocol::Duration idle_duration) const;
@@ -161,6 +162,8 @@ class Worker final : private datapath::Clock, private datapath::EngineObserver {
   PortScheduler port_scheduler_;
   /// The last poll of the uplink returned a full batch.
   bool is_uplink_backlogged_ = false;
+  uint64_t logged_unused_ecn_count_ = 0;
+  protocol::Time next_ecn_log_time_ = protocol::kDistantPast;
   /// The engine's timers left work that is due at once, such as deferred deliveries.
   bool is_engine_backlogged_ = false;
   /// The last round skipped a port because of must_wait_for_link().

@@ -45,6 +45,7 @@ namespace overlay::datapath {
   X(kDropUnknownDestination, "drop_unknown_destination", "Frames for no VM on their network")     \
   X(kDropPolicy, "drop_policy", "Frames denied by a tag rule")                                    \
   X(kDropEcn, "drop_ecn", "Congestion-marked packets whose inner packet is not ECN-capable")      \
+  X(kEcnUnused, "ecn_unused", "Packets whose outer and inner ECN fields no tunnel combines")      \
   X(kDropHoldOverflow, "drop_hold_overflow", "Frames evicted from a full hold queue")             \
   X(kDropHoldTimeout, "drop_hold_timeout", "Frames held for a peer that did not answer")          \
   X(kDropPortOverflow, "drop_port_overflow", "Frames that a guest did not accept in time")        \

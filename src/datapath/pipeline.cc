@@ -20,6 +20,12 @@ constexpr size_t kBroadcastStepSize = 8;
 constexpr uint8_t kEcnCongestionExperienced = 3;
 constexpr uint8_t kEcnCapable1 = 1;
 
+/// The combinations that RFC 6040 section 4.2 marks as currently unused. `outer` is not Not-ECT.
+bool is_unused_ecn(uint8_t outer, uint8_t inner) {
+  return inner == wire::kNotEct || (inner == wire::kEct1 && outer == wire::kEct0) ||
+         (inner == wire::kCongestionExperienced && outer == wire::kEct1);
+}
+
 bool has_valid_size(wire::Bytes frame) {
   return frame.size() >= wire::kEthernetHeaderSize && frame.size() <= wire::kMaxFrameSize;
 }
@@ -676,6 +682,10 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
   }
   if (ports.get_scheduler().is_shedding() && shed_frame(source, destination)) [[unlikely]] {
     return;
+  }
+  if (packet.ecn != wire::kNotEct &&
+      is_unused_ecn(packet.ecn, wire::classify_flow(frame.bytes).ecn)) [[unlikely]] {
+    ++context.counters[kEcnUnused];
   }
   // Only these two outer values can change the inner packet.
   if (packet.ecn == kEcnCongestionExperienced || packet.ecn == kEcnCapable1) [[unlikely]] {

@@ -203,6 +203,29 @@ TEST_F(Ecn, TheInnerFieldIsCopiedOutAndACongestionMarkIsCopiedIn) {
   EXPECT_EQ(fleet.get_counter(1, Counter::kDropEcn), 1);
 }
 
+TEST_F(Ecn, OnlyTheUnusedCombinationsOfRfc6040AreCounted) {
+  std::vector<std::pair<int, int>> counted_pairs;
+  for (uint8_t inner = 0; inner <= wire::kEcnMask; ++inner) {
+    for (uint8_t outer = 0; outer <= wire::kEcnMask; ++outer) {
+      forward_link.filter = [outer](Datagram& datagram) {
+        datagram.ecn = outer;
+        return true;
+      };
+      send_frame(100, {.traffic_class = inner});
+      fleet.advance(10ms);
+      if (fleet.get_counter(1, Counter::kEcnUnused) > counted_pairs.size()) {
+        counted_pairs.emplace_back(inner, outer);
+      }
+    }
+  }
+  using ::testing::Pair;
+  EXPECT_THAT(
+      counted_pairs,
+      ElementsAre(Pair(wire::kNotEct, wire::kEct1), Pair(wire::kNotEct, wire::kEct0),
+                  Pair(wire::kNotEct, wire::kCongestionExperienced), Pair(wire::kEct1, wire::kEct0),
+                  Pair(wire::kCongestionExperienced, wire::kEct1)));
+}
+
 using HoldFairness = PairTest<STAGE_SWITCHED>;
 
 TEST_F(HoldFairness, AFloodTowardADeadPeerEvictsNoOtherVmsFrames) {

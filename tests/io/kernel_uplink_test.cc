@@ -388,6 +388,16 @@ TEST(XdpUplinkTest, RefusesStackedInterfacesAndTheirMembersByName) {
   }
 }
 
+TEST(XdpUplinkTest, RefusesToBypassAnIpsecPolicy) {
+  const NetworkNamespace network;
+  network.run_shell(
+      "ip link add wire type veth peer name other\n"
+      "ip xfrm policy add dst 10.0.0.0/16 proto udp dport 4789 dir out tmpl proto esp");
+  const io::UplinkConfig config = {.address = kHost, .device = io::XdpUplinkConfig{"wire"}};
+  EXPECT_THAT([&] { io::create_uplinks(config); },
+              ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("IPsec")));
+}
+
 TEST_P(KernelUplinkTest, PortUnreachableIsReportedAndFailsNoOtherPacket) {
   peer_config_.formats = wire::to_set(wire::kVxlan);
   start_hosts();

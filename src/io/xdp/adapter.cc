@@ -10,6 +10,7 @@
 
 #include "common/system_error.h"
 #include "io/interface_request.h"
+#include "io/ipsec_policies.h"
 #include "io/netlink.h"
 #include "io/sending_interfaces.h"
 #include "io/xdp/bond.h"
@@ -81,6 +82,14 @@ void refuse_stacked_interface(const std::string& interface, bool is_bond_member)
                   interface, cause));
 }
 
+void refuse_ipsec_policy() {
+  if (IpsecPolicies::read_from_kernel().has_vxlan_port_policy()) {
+    throw std::runtime_error(
+        "an IPsec policy protects UDP port 4789, and the af-xdp uplink would send in clear text: "
+        "use the udp uplink");
+  }
+}
+
 wire::MacAddress read_interface_mac(const std::string& interface) {
   const ifreq request = run_interface_request(SIOCGIFHWADDR, make_interface_request(interface));
   return wire::load_mac(reinterpret_cast<const uint8_t*>(request.ifr_hwaddr.sa_data));
@@ -100,6 +109,7 @@ class XdpAdapter final : public Adapter {
         formats_(config.formats) {
     mac = read_interface_mac(interface_);
     if (reader == nullptr) {
+      refuse_ipsec_policy();
       open_links(config.address);
     } else {
       import_links(reader->get_state().ethernet_uplink().xdp_interface(), *reader);
