@@ -35,7 +35,8 @@ struct Arguments {
   std::string default_verdict = "allow";
   std::vector<std::string> rules;
   bool omits_tags_to_fit = false;
-  std::optional<bool> has_loss_repair;
+  bool has_loss_repair = false;
+  std::optional<bool> new_loss_repair;
   bool with_vms = false;
   std::string network;
   std::string host;
@@ -263,7 +264,7 @@ class InventoryCommands {
           network.set_vni(arguments.vni);
           network.set_default_deny(arguments.default_verdict == "deny");
           network.set_omit_tags_to_fit(arguments.omits_tags_to_fit);
-          network.set_loss_repair(arguments.has_loss_repair.value_or(false));
+          network.set_loss_repair(arguments.has_loss_repair);
           for (const std::string& rule : arguments.rules) {
             *network.add_rules() = parse_rule(rule);
           }
@@ -280,14 +281,14 @@ class InventoryCommands {
 
     CLI::App& set = add_edit(
         group, "set", "Change a network's setting", [](const Arguments& arguments, auto& edit) {
-          auto& flag = arguments.has_loss_repair ? *edit.mutable_set_loss_repair()
+          auto& flag = arguments.new_loss_repair ? *edit.mutable_set_loss_repair()
                                                  : *edit.mutable_set_omit_tags_to_fit();
           flag.set_name(arguments.name);
-          flag.set_value(arguments.has_loss_repair.value_or(arguments.omits_tags_to_fit));
+          flag.set_value(arguments.new_loss_repair.value_or(arguments.omits_tags_to_fit));
         });
     CLI::App& settings = *set.add_option_group("Settings")->require_option(1);
     settings.add_option("--omit-tags-to-fit", arguments_->omits_tags_to_fit, omit_help);
-    settings.add_option("--loss-repair", arguments_->has_loss_repair, repair_help);
+    settings.add_option("--loss-repair", arguments_->new_loss_repair, repair_help);
     add_edit(group, "remove", "Remove a network and quarantine its VNI",
              [](const Arguments& arguments, auto& edit) {
                edit.mutable_remove_network()->set_name(arguments.name);

@@ -254,3 +254,21 @@ def test_shrinking_mtu_needs_acceptance_or_the_network_setting(cluster):
     assert cluster.read_json("apply", path, "--dry-run")["mtu_reductions"][0]["network"] == "wide"
     cluster.run_ctl("apply", path, "--accept-mtu-reduction")
     assert cluster.get_audit_actions()[-1] == "accept-mtu-reduction"
+
+
+def test_loss_repair_is_stored_exported_and_counted_in_the_mtu(cluster):
+    cluster.run_ctl("network", "add", "repaired", "--vni", 7, "--loss-repair")
+    cluster.run_ctl("vm", "set-tags", "p1", *FIFTEEN_TAGS[:9])
+    output = cluster.run_ctl("network", "set", "pair", "--loss-repair", "true", "--wait")
+    assert "network 'pair': loss_repair has no effect on 2 hosts (h1, h2): it needs" in output
+    path = cluster.directory / "export.toml"
+    path.write_text(cluster.run_ctl("export"))
+    assert not cluster.read_json("apply", path)["is_changed"]
+    assert [network["name"] for network in cluster.read_json("export")["network"]
+            if network.get("loss_repair")] == ["pair", "repaired"]
+
+    assert "vm 'p1': 1500 to 1498" in cluster.run_ctl("stage", "switched", "--all", status=3)
+    assert "loss_repair" not in cluster.run_ctl("network", "set", "pair", "--loss-repair", "false")
+    cluster.run_ctl("stage", "switched", "--all")
+    assert "vm 'p1': 1500 to 1498" in cluster.run_ctl(
+        "network", "set", "pair", "--loss-repair", "true", status=3)
