@@ -291,6 +291,10 @@ class MissingFrame {
     for (const PairFault& fault : history_.pair_faults) {
       const Interval transit = {std::max(send_time_.start, arrival_time - fault.delay),
                                 arrival_time};
+      location.has_lossy_path |=
+          fault.type == PairFault::kPacketLoss &&
+          fault.interval.widen(0, rule::kGapTimeout).overlaps(location.arrival_time) &&
+          fault.affects_pair(track.source_host, track.destination_host);
       // A path stays FIFO, so it is slow until its last delayed packet has arrived.
       if (fault.type == PairFault::kDelay &&
           fault.interval.widen(0, fault.delay).overlaps(transit) &&

@@ -375,13 +375,13 @@ bool may_wait_behind_gap(const FaultLog& log, const Location& location) {
   log.list_link_faults(*location.previous_host, location.host, recent, faults);
   log.list_host_faults(*location.previous_host, recent, faults);
   log.list_host_faults(location.host, recent, faults);
-  return std::ranges::any_of(faults, [&](const Fault& fault) {
-    // Packets overtake each other only once a delay has ended.
-    const Nanoseconds start =
-        fault.effect == Effect::kLatency ? fault.interval.end : fault.interval.start;
-    return fault.effect != Effect::kInterruption && start <= arrival.end &&
-           arrival.start <= get_affected_time(fault).widen(0, kGapTimeout).end;
-  });
+  return location.has_lossy_path || std::ranges::any_of(faults, [&](const Fault& fault) {
+           // Packets overtake each other only once a delay has ended.
+           const Nanoseconds start =
+               fault.effect == Effect::kLatency ? fault.interval.end : fault.interval.start;
+           return fault.effect != Effect::kInterruption && start <= arrival.end &&
+                  arrival.start <= get_affected_time(fault).widen(0, kGapTimeout).end;
+         });
 }
 
 std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Copy& copy,

@@ -72,6 +72,8 @@ struct Location {
   Nanoseconds departure_time = kNever;
   /// It came with a sequence number, and so waits for the earlier frames of its path.
   bool is_numbered = false;
+  /// That path was dropping packets at random, which is no Fault.
+  bool has_lossy_path = false;
 };
 
 /// By how much a copy that arrived at `arrival_time` was late. Not above 0 if it was on time.

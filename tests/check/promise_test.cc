@@ -568,6 +568,28 @@ TEST_F(DeliveryPromise, ReceiversCrashExcusesOnlyFramesThatReachedIt) {
   EXPECT_EQ(report_["excused_loss_by_fault"], (Json{{"kill", 113}}));
 }
 
+TEST_F(FormatPromise, ReceiversLaterCrashExcusesOnlyANumberedFrameThatCanFollowAGap) {
+  // The sender could not have answered a request between the frame's arrival and the crash.
+  add_outage("h0", 3.005, 3.5);
+  add_outage("h1", 3.3, 3.4);
+  const auto count_losses = [&](Format format) {
+    Counts counts = judge([format](Frame& frame) {
+      // The arrival time of a format's last frame is exact.
+      frame.format = frame.is_sent_between(0, 3.005) ? format : kVxlan;
+      drop_between(2.995, 3.005, {kDelivered})(frame);
+      drop_between(3.005, 3.5, {})(frame);
+    });
+    return counts["unexplained_loss"] + counts["format_mismatch"];
+  };
+  document_["networks"][0]["loss_repair"] = true;
+  EXPECT_EQ(count_losses(kGeneve), 1);
+  add_interval("packet_loss", 2, 3);
+  EXPECT_EQ(count_losses(kGeneve), 0);
+  EXPECT_EQ(count_losses(kVxlan), 1);
+  document_["networks"][0]["loss_repair"] = false;
+  EXPECT_EQ(count_losses(kGeneve), 1);
+}
+
 TEST_F(DeliveryPromise, FaultsOfOtherHostsAndOfControllersExcuseNothing) {
   add_outage("h2", 3, 4);
   add_interval("partition", 3, 4, {{"sources", {"h0"}}, {"destinations", {"h2"}}});
