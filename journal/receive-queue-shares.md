@@ -39,7 +39,8 @@ The XDP program was assembled by hand. It is now C++, and shares the admission c
 
 ## Cost
 
-The service needs `CAP_BPF`. `SenderLimits` stays: the shares decide who loses, but only limits at the senders shorten the other tenants' wait, and divide a network's share among its VMs.
+Loading the filters prolongs a start with one worker from 31 to 38 ms at best, and from 41 to 54 ms in the median (12 alternating starts on a loaded machine).
+The cost for each packet was not measured. The service needs `CAP_BPF`. `SenderLimits` stays: the shares decide who loses, but only limits at the senders shorten the other tenants' wait, and divide a network's share among its VMs.
 
 ## Results
 

@@ -52,10 +52,14 @@ size_t TransmitQueue::read_frames(std::span<wire::Bytes> frames) {
       frames[frame_count++] = frame;
     } else if (arena_.is_full() || batch_descriptor_count_ >= kMaxDescriptorsPerBatch) {
       break;
-    } else if (const wire::Bytes frame = read_chain(head); !frame.empty()) {
-      frames[frame_count++] = frame;
-    } else if (is_copying()) {
-      break;
+    } else {
+      const wire::Bytes frame = read_chain(head);
+      if (is_copying()) {
+        break;
+      }
+      if (!frame.empty()) {
+        frames[frame_count++] = frame;
+      }
     }
     write_used_element(index, head, 0);
   }
