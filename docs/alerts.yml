@@ -51,7 +51,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.host }} cannot save or apply its state"
+          summary: "{{ $labels.host }} reports an error, which `overlayctl status` shows"
       - alert: OverlayRolloutBlocked
         expr: max by (reason) (overlay_blocking_hosts) > 0
         for: 15m

@@ -11,4 +11,7 @@ and its stale table cut off a restarted guest: 0 of 20 frames arrived from a loc
 
 **Fix:** The keys of that attempt, and a loaded copy of the table has no effect, which `saved-ruleset-outlasts-adoption.py` checks. See [bridge-isolation](../bridge-isolation.md).
 
+The script missed a second cause: the table that isolates each relay named it, in a set and in a netdev hook. Relays now have their own IP and ARP rules without a name, and
+`saved-ruleset-fails-at-boot.py` loads the ruleset in an empty namespace of Linux 6.1. The netdev hooks of `tap` ports still name devices, which only Linux 6.16 or later loads while they are missing.
+
 **Test:** `tests/regression/adoption/saved-ruleset-names-removed-port.py`.

@@ -1,6 +1,6 @@
 # With receive packet steering, the fragments of two networks can meet in the host's kernel
 
-Status: fixed for macvlan devices directly above the TAP device. Severity 1. Found by a developer's review; no merged datagram was observed.
+Status: fixed. Severity 1. Found by a developer's review; no merged datagram was observed.
 
 **Cause:** with `rps_cpus` set, the kernel handles a written frame later and on another CPU, so the lock around a datagram's writes orders nothing.
 
@@ -9,6 +9,7 @@ Waiting between two ports' writes was rejected: a CPU's backlog can drop a fragm
 
 **Cost:** A packet socket on such a device sees one large frame. A new `rps_cpus` is noticed within a second.
 
-**Not covered:** a macvlan device above a bridge whose TAP port has steering. The bridge could have other ports, which would drop the large frame.
+**Above a bridge:** Steering on the bridge itself counts too. If the TAP device is its only port, the same fix applies. Other ports would drop the large frame, so beside them
+the port writes fragments, and a rule keeps those from the bridge's own interface. A macvlan guest there loses multicast fragments, instead of getting another tenant's.
 
-**Test:** `tests/regression/devices/steering-merges-tenant-fragments.py`.
+**Test:** `tests/regression/devices/steering-merges-tenant-fragments.py`, and `steering-merges-fragments-above-bridge.py` beside it.

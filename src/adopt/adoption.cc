@@ -84,6 +84,7 @@ class Adoption {
     const std::vector<int> uplinks = find_uplinks(record);
     std::vector<std::string> problems = list_uplink_problems(view_, links_, uplinks);
     if (!is_adopted) {
+      check_tunnel_ports();
       std::ranges::move(list_take_over_problems(make_context(daemon), networks_),
                         std::back_inserter(problems));
     }
@@ -165,6 +166,21 @@ class Adoption {
     }
     for (const std::string& problem : problems) {
       spdlog::warn("{}", problem);
+    }
+  }
+
+  /// overlayd would block these devices and their guests, so --force does not apply.
+  void check_tunnel_ports() const {
+    std::vector<Link> tunnels;
+    std::ranges::copy_if(links_, std::back_inserter(tunnels), [&](const Link& link) {
+      return link.vxlan &&
+             std::ranges::count(networks_, link.vxlan->vni, &VxlanNetwork::vni) == 0 &&
+             std::ranges::any_of(view_.get_network(link.vxlan->vni).local_vms,
+                                 &LocalVm::is_adopted);
+    });
+    if (const auto problems = list_other_port_problems(tunnels); !problems.empty()) {
+      throw RefusalError(fmt::format("the host's VMs would be cut off, even with --force:\n  {}",
+                                     fmt::join(problems, "\n  ")));
     }
   }
 

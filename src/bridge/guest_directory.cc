@@ -55,6 +55,7 @@ struct GuestDirectory::Snapshot {
   std::set<datapath::VmKey> exclusive_macs;
   std::shared_ptr<ReceiverSets> receiver_sets;
   std::shared_ptr<UnlistedAddresses> unlisted_addresses;
+  std::shared_ptr<GuestDropMap> drops;
   mutable std::mutex set_mutex;
   mutable std::map<SlotBits, uint64_t> set_numbers;
   std::function<void()> on_location_changed;
@@ -89,9 +90,7 @@ class GuestDirectory::Port final : public datapath::BridgePort {
     const auto snapshot = directory_.get_snapshot();
     SteeringSlot* own_slot = snapshot->find_slot(vm_);
     // The classifier decides for each receiver whether the bridge has delivered a guest's frame.
-    // That of release 0.2.0 would pass a shared copy to one guest as it is.
     if (!snapshot->receiver_sets || own_slot == nullptr ||
-        load_shared(snapshot->state->owner) != kOwnerDaemon ||
         snapshot->exclusive_macs.contains({vm_.vni, wire::load_mac(&frame[6])})) {
       return {};
     }
@@ -270,6 +269,7 @@ void GuestDirectory::load_slots(const Steering* steering, const AddressMap& addr
   if (steering != nullptr) {
     std::tie(snapshot->state, snapshot->slots) = steering->share_memory();
     snapshot->receiver_sets = steering->get_receiver_sets();
+    snapshot->drops = steering->get_guest_drops();
     snapshot->unlisted_addresses = steering->get_unlisted_addresses();
     for (const auto& [ifindex, device] : steering->list_devices()) {
       SteeringSlot& slot = steering->get_slots()[device.slot];
@@ -287,6 +287,13 @@ void GuestDirectory::load_slots(const Steering* steering, const AddressMap& addr
   }
   const std::scoped_lock lock(mutex_);
   snapshot_ = std::move(snapshot);
+}
+
+GuestDrops GuestDirectory::get_drops(datapath::VmKey vm) {
+  const auto snapshot = get_snapshot();
+  return snapshot && snapshot->drops
+             ? snapshot->drops->find_entry({vm.mac, vm.vni, 0}).value_or(GuestDrops())
+             : GuestDrops();
 }
 
 std::shared_ptr<const GuestDirectory::Snapshot> GuestDirectory::get_snapshot() {

@@ -24,6 +24,8 @@ class GuestDirectory {
   [[nodiscard]] std::unique_lock<std::mutex> begin_update() {
     return std::unique_lock(update_mutex_);
   }
+  /// The frames from and for `vm` that the classifier has dropped.
+  GuestDrops get_drops(datapath::VmKey vm);
   bool is_loaded() const { return snapshot_ != nullptr; }
 
  private:

@@ -130,6 +130,26 @@ void remove_further_sources(const AdoptedNetwork& network, PortEvidence& port) {
   }
 }
 
+/// True if the kernel could carry the frames of a VM of `network` through a tunnel of `bridge`.
+bool may_tunnel_guest_of(const VxlanNetwork& bridge, uint32_t vni, const AdoptedNetwork& network,
+                         bool has_own_tunnel, size_t running_vm_count,
+                         std::span<const Link> links) {
+  return std::ranges::any_of(bridge.guest_ports, [&](const Link& port) {
+    return (port.vxlan && port.vxlan->vni == vni && running_vm_count < network.vms_by_mac.size()) ||
+           (is_ethernet_tunnel(port) && !has_own_tunnel &&
+            has_guest_of(bridge, network, nullptr, links));
+  });
+}
+
+std::string describe_blocked_tunnel(const Link& tunnel, const Link& bridge) {
+  const std::string cause = tunnel.vxlan && tunnel.vxlan->udp_port != kVxlanUdpPort
+                                ? fmt::format("it has dstport {}, and overlayd uses only {}",
+                                              tunnel.vxlan->udp_port, kVxlanUdpPort)
+                                : "overlayd replaces only one VXLAN device for each bridge";
+  return fmt::format("{} device {} of bridge {} is blocked: {}", tunnel.kind, tunnel.name,
+                     bridge.name, cause);
+}
+
 /// The segmenter's addresses are random, reach no tenant, and last as long as the adoption.
 io::FragmentMaskSeed get_fragment_mask_seed(std::span<const Link> links) {
   const Link* input = find_link(links, kSegmenterInputName);
@@ -158,6 +178,7 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   awaited_entries_.clear();
   problems_ = list_layout_problems(links);
   std::vector<VxlanNetwork> vxlan_networks = find_vxlan_networks(links, fdb_entries);
+  count_running_vms(links);
   if (steering_.get_owner() == kOwnerDaemon) {
     add_bridges_without_tunnel(links, networks, vxlan_networks);
   }
@@ -190,12 +211,26 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   remove_addresses([&](const AddressKey& key) {
     return std::ranges::count(vxlan_networks, key.vni, &VxlanNetwork::vni) == 0;
   });
+  update_drop_counters(networks);
   remove_obsolete_pins();
   remove_unchecked_entries(links);
   remove_outdated_entries(vxlan_networks, networks);
   detach_unused_devices(links);
   remove_unused_relays(links, networks);
   return std::move(problems_);
+}
+
+void PortBinder::count_running_vms(std::span<const Link> links) {
+  running_vm_counts_.clear();
+  for (const Link& link : links) {
+    const auto port = devices_.find(link.ifindex);
+    const auto bridge = devices_.find(link.master_ifindex);
+    if (link.has_carrier && port != devices_.end() && port->second.role == kRoleGuest &&
+        steering_.get_slots()[port->second.slot].mac != 0 && bridge != devices_.end() &&
+        bridge->second.vni == port->second.vni) {
+      ++running_vm_counts_[port->second.vni];
+    }
+  }
 }
 
 void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
@@ -221,14 +256,17 @@ void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
           const bool is_candidate = !tunnel_vnis.contains(network.first) && !is_host_bridge(bridge);
           const auto own = std::ranges::find(vxlan_networks, network.first, &VxlanNetwork::vni);
           const VxlanNetwork* own_bridge = tunnel_vnis.contains(network.first) ? &*own : nullptr;
-          return (is_candidate && link.name == network.second.bridge_name &&
+          return may_tunnel_guest_of(bridge, network.first, network.second, own_bridge != nullptr,
+                                     running_vm_counts_[network.first], links) ||
+                 (is_candidate && link.name == network.second.bridge_name &&
                   !bridge.guest_ports.empty()) ||
                  ((is_known || is_candidate) &&
                   has_guest_of(bridge, network.second, own_bridge, links));
         })) {
       continue;
     }
-    if (!bridge.guest_ports.empty()) {
+    if (!bridge.guest_ports.empty() &&
+        std::ranges::none_of(bridge.guest_ports, is_ethernet_tunnel)) {
       problems_.push_back(fmt::format("bridge {} has no VXLAN device, so its guests reach {}",
                                       link.name, bridge.vni != 0 ? "no other host" : "nothing"));
     }
@@ -241,15 +279,11 @@ void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
   slot_by_ifindex_.clear();
   new_ifindexes_.clear();
   io::BridgePortFilter::Contents contents = {.fragment_mask_seed = get_fragment_mask_seed(links)};
-  std::map<uint32_t, size_t> running_vm_counts;
   for (const VxlanNetwork& network : vxlan_networks) {
     contents.adopted_bridge_names.insert(network.bridge.name);
     contents.attached_ifindexes.insert(network.vxlan_device.ifindex);
     for (const Link& port : network.guest_ports) {
-      const uint32_t slot_index = slot_by_ifindex_[port.ifindex] = assign_slot(port, network.vni);
-      if (port.has_carrier && steering_.get_slots()[slot_index].mac != 0) {
-        ++running_vm_counts[network.vni];
-      }
+      slot_by_ifindex_[port.ifindex] = assign_slot(port, network.vni);
       if (attached_ifindexes_.contains(port.ifindex)) {
         contents.attached_ifindexes.insert(port.ifindex);
       }
@@ -262,7 +296,7 @@ void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
   for (const auto& [vni, network] : networks) {
     if (is_adopted && !network.policy.allows_all()) {
       separated_vms.exist = true;
-      if (network.vms_by_mac.size() > running_vm_counts[vni] + 1) {
+      if (network.vms_by_mac.size() > running_vm_counts_[vni] + 1) {
         separated_vms.absent_vni = vni;
       }
     }
@@ -277,6 +311,24 @@ void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
     }
   } catch (const std::runtime_error& error) {
     problems_.emplace_back(error.what());
+  }
+}
+
+void PortBinder::update_drop_counters(const AdoptedNetworks& networks) {
+  const std::shared_ptr<GuestDropMap>& drops = steering_.get_guest_drops();
+  if (!drops) {
+    return;
+  }
+  std::map<AddressKey, GuestDrops> obsolete_entries = drops->list_entries();
+  for (const auto& [vni, network] : networks) {
+    for (const auto& [mac, vm] : network.vms_by_mac) {
+      if (obsolete_entries.erase({mac, vni, 0}) == 0) {
+        drops->set_entry({mac, vni, 0}, {});
+      }
+    }
+  }
+  for (const auto& [key, counts] : obsolete_entries) {
+    drops->remove_entry(key);
   }
 }
 
@@ -374,7 +426,14 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     port.source_macs.erase(0);
     remove_further_sources(network, port);
   }
-  std::erase_if(ports, [&](const auto& port) { return slot_by_ifindex_[port.link->ifindex] == 0; });
+  std::erase_if(ports, [&](const PortEvidence& port) {
+    if (is_ethernet_tunnel(*port.link)) {
+      awaited_claims_.erase(slot_by_ifindex_[port.link->ifindex]);
+      problems_.push_back(describe_blocked_tunnel(*port.link, vxlan_network.bridge));
+      return true;
+    }
+    return slot_by_ifindex_[port.link->ifindex] == 0;
+  });
   InterfaceByMac interfaces;
   for (const auto& [mac, vm] : network.vms_by_mac) {
     interfaces[mac] = vm.interface;
@@ -396,8 +455,8 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
                                       vxlan_network.bridge.name));
     } else if (port.link->has_carrier) {
       problems_.push_back(fmt::format(
-          "port {} of bridge {} is blocked: it matches no adopted VM of VNI {} on this host",
-          port.link->name, vxlan_network.bridge.name, vni));
+          "port {} of bridge {} is blocked: {}", port.link->name, vxlan_network.bridge.name,
+          explain_missing_identity(port, interfaces, mac_by_ifindex, vni)));
     }
   }
   write_addresses(vni, network, slot_by_mac);
@@ -790,8 +849,8 @@ void PortBinder::detach_unused_devices(std::span<const Link> links) {
   }
 }
 
-/// Relays are persistent, so one stays if its VM leaves while overlayd is down, or if release 0.2.0
-/// creates a second one under another name.
+/// Relays are persistent, so one stays if its VM leaves while overlayd is down. A renamed one gets
+/// its name back as an alternative name, by which the next process opens it.
 void PortBinder::remove_unused_relays(std::span<const Link> links,
                                       const AdoptedNetworks& networks) {
   for (const Link& link : links) {

@@ -71,6 +71,7 @@ class PortBinder {
   OtherBridges& get_other_bridges() { return other_bridges_; }
 
  private:
+  void count_running_vms(std::span<const Link> links);
   /// A bridge stays under the classifier without a VXLAN device. It keeps its VNI unless another
   /// bridge has that one. Otherwise its VNI is 0, which blocks its ports.
   void add_bridges_without_tunnel(std::span<const Link> links, const AdoptedNetworks& networks,
@@ -78,6 +79,7 @@ class PortBinder {
   /// Attaches the guests' ports, and only then lets their bridges forward to them.
   void attach_ports(std::span<const VxlanNetwork> vxlan_networks, std::span<const Link> links,
                     const AdoptedNetworks& networks);
+  void update_drop_counters(const AdoptedNetworks& networks);
   /// A port can have taught its bridge any address before it was attached.
   void remove_unchecked_entries(std::span<const Link> links);
   /// Removes the bridges' entries that contradict the VMs' addresses, after those have changed.
@@ -144,6 +146,8 @@ class PortBinder {
 
   /// These belong to one call of bind_ports().
   std::map<int, SteeringDevice> devices_;
+  /// By VNI, the VMs that had a port with a carrier when the call began.
+  std::map<uint32_t, size_t> running_vm_counts_;
   std::set<int> used_ifindexes_;
   std::map<int, uint32_t> slot_by_ifindex_;
   std::set<int> new_ifindexes_;

@@ -1,11 +1,15 @@
 #include "bridge/port_identity.h"
 
+#include <fmt/format.h>
 #include <linux/netdevice.h>
 
 #include <algorithm>
 #include <fstream>
 #include <optional>
+#include <ranges>
 #include <tuple>
+
+#include "common/address.h"
 
 namespace overlay::bridge {
 namespace {
@@ -85,6 +89,32 @@ std::map<int, uint64_t> identify_ports(std::span<const PortEvidence> ports,
     }
   }
   return mac_by_ifindex;
+}
+
+std::string explain_missing_identity(const PortEvidence& port, const InterfaceByMac& vms,
+                                     const std::map<int, uint64_t>& mac_by_ifindex, uint32_t vni) {
+  for (const auto& [mac, interface] : vms) {
+    const bool has_name = interface == port.link->name;
+    if (!has_name && !port.source_macs.contains(mac) && get_port_address(mac) != port.link->mac) {
+      continue;
+    }
+    const std::string vm = "the VM with address " + common::format_mac(mac);
+    if (std::ranges::count(mac_by_ifindex | std::views::values, mac) != 0) {
+      return vm + " has another port";
+    }
+    const std::string port_address = common::format_mac(get_port_address(mac));
+    if (has_name) {
+      return fmt::format(
+          "it has the interface name of {}, but its guest has not sent from that address; wait "
+          "for that, or give the port the address {}",
+          vm, port_address);
+    }
+    return fmt::format(
+        "its guest may be {}, but needs more evidence; set that VM's interface to {}, or give the "
+        "port the address {}",
+        vm, port.link->name, port_address);
+  }
+  return fmt::format("it matches no adopted VM of VNI {} on this host", vni);
 }
 
 std::vector<PortEvidence> collect_evidence(std::span<const Link> guest_ports,

@@ -44,6 +44,10 @@ bool has_derived_address(const Link& port);
 std::map<int, uint64_t> identify_ports(std::span<const PortEvidence> ports,
                                        const InterfaceByMac& vms, bool has_tag_rules);
 
+/// Returns why `port` is not in `mac_by_ifindex`, the result of identify_ports(), and the remedy.
+std::string explain_missing_identity(const PortEvidence& port, const InterfaceByMac& vms,
+                                     const std::map<int, uint64_t>& mac_by_ifindex, uint32_t vni);
+
 /// Returns the evidence in the bridge's forwarding entries. A sticky entry is none: it follows from
 /// an earlier identification, and stays on its port whatever the guests send.
 std::vector<PortEvidence> collect_evidence(std::span<const Link> guest_ports,

@@ -75,6 +75,7 @@ void Steering::map_receiver_sets() {
   if (state_->program_checksum == get_program_checksum()) {
     receiver_sets_ = std::static_pointer_cast<ReceiverSets>(
         map_array(egress_program_.get(), "receiver_map", sizeof(ReceiverSets)));
+    guest_drops_ = std::make_shared<GuestDropMap>(egress_program_.get(), "guest_drop_map");
     learned_slots_.emplace(ingress_program_.get(), "learned_map");
     unlisted_addresses_ =
         std::make_shared<UnlistedAddresses>(egress_program_.get(), "unlisted_map");

@@ -17,6 +17,7 @@ namespace overlay::bridge {
 inline constexpr const char* kSegmenterInputName = "ovsegment0";
 
 using AddressMap = std::map<AddressKey, uint32_t>;
+using GuestDropMap = HashMap<AddressKey, GuestDrops>;
 using UnlistedAddresses = HashMap<AddressKey, uint64_t>;
 
 class Steering {
@@ -68,6 +69,8 @@ class Steering {
   const std::shared_ptr<UnlistedAddresses>& get_unlisted_addresses() const {
     return unlisted_addresses_;
   }
+  /// Null like get_receiver_sets().
+  const std::shared_ptr<GuestDropMap>& get_guest_drops() const { return guest_drops_; }
   /// Returns the port that has last sent from `mac` while it was unattached, or 0, and forgets it.
   int take_early_sender(uint32_t vni, uint64_t mac);
   std::shared_ptr<PortHold> map_port_hold() const;
@@ -96,6 +99,7 @@ class Steering {
   std::shared_ptr<SteeringSlot> slots_;
   std::shared_ptr<ReceiverSets> receiver_sets_;
   std::shared_ptr<UnlistedAddresses> unlisted_addresses_;
+  std::shared_ptr<GuestDropMap> guest_drops_;
   std::optional<HashMap<AddressKey, uint32_t>> learned_slots_;
   HashMap<int, SteeringDevice> devices_;
   HashMap<AddressKey, uint32_t> addresses_;

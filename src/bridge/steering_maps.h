@@ -207,6 +207,14 @@ struct NewPortGates {
 
 enum SteeringCounter : uint32_t { kSpoofedSource, kDeniedByRules, kNoPort, kSteeringCounterCount };
 
+/// A value of guest_drop_map, whose keys are the VMs' primary addresses with slot 0.
+struct GuestDrops {
+  uint64_t sent_count;
+  uint64_t received_count;
+
+  bool operator==(const GuestDrops&) const = default;
+};
+
 struct SteeringState {
   uint32_t version;
   SteeringOwner owner;

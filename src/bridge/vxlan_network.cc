@@ -88,6 +88,10 @@ std::vector<std::string> list_layout_problems(std::span<const Link> links) {
   return problems;
 }
 
+bool is_ethernet_tunnel(const Link& link) {
+  return link.vxlan || link.kind == "geneve" || link.kind.ends_with("gretap");
+}
+
 std::vector<std::string> list_upper_guest_problems(const Link& bridge,
                                                    std::span<const Link> links) {
   std::vector<std::string> problems;

@@ -32,6 +32,9 @@ VxlanNetwork read_bridge(const Link& bridge, uint32_t vni, std::span<const Link>
 /// bridge to itself.
 std::vector<std::string> list_layout_problems(std::span<const Link> links);
 
+/// True for a device that encapsulates Ethernet frames.
+bool is_ethernet_tunnel(const Link& link);
+
 /// Returns one sentence for each device above `bridge` that can have a guest, such as a macvtap
 /// device. Its frames enter the bridge through no port.
 std::vector<std::string> list_upper_guest_problems(const Link& bridge, std::span<const Link> links);

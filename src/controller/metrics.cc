@@ -96,7 +96,7 @@ void add_host_metrics(const api::HostState& host, const schema::HostCounters* re
   const prometheus::ClientMetric::Label host_label = {"host", host.name()};
   metrics.add_sample("host_connected", "1 if the managed host is connected to a controller",
                      host.is_connected(), {host_label});
-  metrics.add_sample("host_error", "1 if the host cannot save or apply its state",
+  metrics.add_sample("host_error", "1 if the host reports an error, such as a blocked port",
                      !host.error().empty(), {host_label});
   if (report == nullptr) {
     return;

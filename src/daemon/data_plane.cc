@@ -271,6 +271,11 @@ VmCounterMap DataPlane::collect_vm_counters() {
       std::ranges::transform(total[vm], counters, total[vm].begin(), std::plus());
     }
   }
+  for (auto& [vm, counters] : total) {
+    const bridge::GuestDrops drops = ports_.get_guests().get_drops(vm);
+    counters[datapath::kVmSentDrops] += drops.sent_count;
+    counters[datapath::kVmReceivedDrops] += drops.received_count;
+  }
   return total;
 }
 

@@ -80,7 +80,10 @@ std::string PortTable::check_ports() {
 
 void PortTable::follow_devices() {
   for (const auto& [key, entry] : entries_) {
-    if (entry.vm.port_type() == schema::PORT_TYPE_TAP && entry.port->check_health().error.empty()) {
+    if (entry.vm.port_type() == schema::PORT_TYPE_ADOPTED) {
+      entry.port->check_health();
+    } else if (entry.vm.port_type() == schema::PORT_TYPE_TAP &&
+               entry.port->check_health().error.empty()) {
       tap_devices_.follow_device(get_tap_owner(entry.vm, entry.network_name), *entry.port);
     }
   }
@@ -215,7 +218,7 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm,
       return tap_devices_.open_port(get_tap_owner(vm, network_name),
                                     find_recorded_worker(vm).has_value());
     case schema::PORT_TYPE_ADOPTED:
-      return attach_bridge(vm, io::create_tap_port(bridge::resolve_relay_name(vm)));
+      return attach_bridge(vm, io::create_tap_port(bridge::get_relay_name(vm.vni(), vm.mac())));
     default:
       throw std::runtime_error(fmt::format("unknown port type {}", int{vm.port_type()}));
   }

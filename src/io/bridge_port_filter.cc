@@ -30,9 +30,6 @@ struct KeyType {
 constexpr KeyType kPortKey = {20, ByteOrder::kHost, sizeof(uint32_t)};
 constexpr KeyType kNameKey = {41, ByteOrder::kHost, IFNAMSIZ};
 constexpr KeyType kMacKey = {9, ByteOrder::kBigEndian, ETH_ALEN};
-/// A port's key is its ifindex XOR this. The nft program would print an ifindex as a name, and
-/// refuse the whole saved ruleset once that device is gone.
-constexpr uint32_t kPortKeyFlag = 1 << 30;
 
 struct Set {
   const char* name;
@@ -63,7 +60,7 @@ using Keys = std::vector<std::string>;
 Keys make_keys(const std::set<int>& ifindexes) {
   Keys keys;
   for (const int ifindex : ifindexes) {
-    const uint32_t key = ifindex ^ kPortKeyFlag;
+    const uint32_t key = make_device_key(ifindex);
     keys.emplace_back(reinterpret_cast<const char*>(&key), sizeof key);
   }
   return keys;
@@ -136,8 +133,7 @@ void put_set_expression(nl_msg* message, const SetExpression& expression) {
   } else if (expression.field == kBridge) {
     put_meta_load(message, NFT_META_BRI_IIFNAME);
   } else {
-    put_meta_load(message, expression.field == kInputPort ? NFT_META_IIF : NFT_META_OIF);
-    put_bitwise(message, view_bytes(~uint32_t{0}), view_bytes(kPortKeyFlag));
+    put_device_key_load(message, expression.field == kInputPort ? NFT_META_IIF : NFT_META_OIF);
   }
   if (expression.operation == kAddTo) {
     put_expression(message, "dynset", [&] {

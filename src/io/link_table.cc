@@ -4,8 +4,11 @@
 #include <netlink/msg.h>
 #include <netlink/route/addr.h>
 
+#include <charconv>
 #include <cstring>
 #include <utility>
+
+#include "wire/bytes.h"
 
 namespace overlay::io {
 namespace {
@@ -13,16 +16,23 @@ namespace {
 /// A dump fails if the kernel's table changes during it.
 constexpr int kMaxDumpAttemptCount = 10;
 
-bool has_vm_mark(nlattr* properties) {
+std::optional<LinkTable::Mac> find_vm_mac(nlattr* properties) {
   nlattr* property = nullptr;
   int remaining_size = 0;
   nla_for_each_nested(property, properties, remaining_size) {
-    if (::nla_type(property) == IFLA_ALT_IFNAME &&
-        std::string_view(::nla_get_string(property)).starts_with("overlay-vni")) {
-      return true;
+    const std::string_view name =
+        ::nla_type(property) == IFLA_ALT_IFNAME ? ::nla_get_string(property) : "";
+    constexpr std::string_view kLabel = "-mac";
+    if (const size_t offset = name.find(kLabel);
+        name.starts_with("overlay-vni") && offset != name.npos) {
+      uint64_t value = 0;
+      std::from_chars(name.begin() + offset + kLabel.size(), name.end(), value, 16);
+      LinkTable::Mac mac;
+      wire::store_mac(mac.data(), value);
+      return mac;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 LinkTable::Link parse_link(nlmsghdr* header) {
@@ -41,8 +51,12 @@ LinkTable::Link parse_link(nlmsghdr* header) {
   ::nla_memcpy(link.mac.data(), attributes[IFLA_ADDRESS], link.mac.size());
   link.master_ifindex = get_ifindex(IFLA_MASTER);
   link.lower_ifindex = attributes[IFLA_LINK_NETNSID] == nullptr ? get_ifindex(IFLA_LINK) : 0;
-  link.is_vm_port = link.kind == "tun" && attributes[IFLA_PROP_LIST] != nullptr &&
-                    has_vm_mark(attributes[IFLA_PROP_LIST]);
+  if (link.kind == "tun" && attributes[IFLA_PROP_LIST] != nullptr) {
+    link.vm_mac = find_vm_mac(attributes[IFLA_PROP_LIST]);
+  }
+  if (attributes[IFLA_IFALIAS] != nullptr) {
+    link.alias = ::nla_get_string(attributes[IFLA_IFALIAS]);
+  }
   return link;
 }
 

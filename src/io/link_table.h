@@ -3,6 +3,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -23,8 +24,9 @@ class LinkTable {
     int master_ifindex = 0;
     /// The device below a VLAN or macvlan device, if it is in this namespace.
     int lower_ifindex = 0;
-    /// It has an alternative name of bridge/tap_marks.h.
-    bool is_vm_port = false;
+    /// Of a TAP device with an alternative name of bridge/tap_marks.h.
+    std::optional<Mac> vm_mac;
+    std::string alias;
 
     bool operator==(const Link&) const = default;
   };

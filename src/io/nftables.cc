@@ -131,6 +131,13 @@ void put_fragment_match(nl_msg* message, bool is_ipv4) {
   put_comparison(message, NFT_CMP_EQ, view_bytes(uint8_t{1}));
 }
 
+uint32_t make_device_key(int ifindex) { return ifindex ^ 1 << 30; }
+
+void put_device_key_load(nl_msg* message, uint32_t meta_key) {
+  put_meta_load(message, meta_key);
+  put_bitwise(message, view_bytes(~uint32_t{0}), view_bytes(make_device_key(0)));
+}
+
 void put_byte_order(nl_msg* message, ByteOrder order) {
   struct [[gnu::packed]] {
     uint8_t type = 0;

@@ -34,6 +34,12 @@ void put_verdict(nl_msg* message, int verdict, const std::string& chain = {});
 /// Ends the rule unless the packet, which has this IP version, is a fragment.
 void put_fragment_match(nl_msg* message, bool is_ipv4);
 
+/// The nft program prints an ifindex as a name, and refuses a whole saved ruleset once that device
+/// is gone. So rules and sets use keys that it prints as numbers.
+uint32_t make_device_key(int ifindex);
+/// `meta_key` is NFT_META_IIF or NFT_META_OIF.
+void put_device_key_load(nl_msg* message, uint32_t meta_key);
+
 std::span<const std::byte> view_bytes(const auto& value) {
   return std::as_bytes(std::span(&value, 1));
 }

@@ -53,16 +53,7 @@ TEST(PortIdentityTest, SourceAddressTakesNoVmFromItsPort) {
   EXPECT_EQ(identify_ports(ports, {{kWeb, ""}}, false), (std::map<int, uint64_t>{{1, kWeb}}));
 }
 
-class DeviceIdentityTest : public adopt::PrivateNetworkTest {
- protected:
-  static schema::Vm make_vm(uint32_t vni, uint64_t mac, const std::string& interface) {
-    schema::Vm vm;
-    vm.set_vni(vni);
-    vm.set_mac(mac);
-    vm.set_interface(interface);
-    return vm;
-  }
-};
+using DeviceIdentityTest = adopt::PrivateNetworkTest;
 
 TEST_F(DeviceIdentityTest, TapDeviceIsRefusedToAnotherNetworkOrAddress) {
   run_shell("ip tuntap add tap0 mode tap; ip tuntap add tap1 mode tap");
@@ -94,14 +85,6 @@ TEST_F(DeviceIdentityTest, MarkOfRelease030IsAcceptedAndCompleted) {
       "ip link property add dev tap0 altname overlay-vni7-mac000000000005-2");
   claim_tap_device({7, 5, "blue", 1, "tap0"});
   EXPECT_THROW(claim_tap_device({7, 5, "red", 1, "tap0"}), std::runtime_error);
-}
-
-TEST_F(DeviceIdentityTest, RelayOfThePreviousReleaseStaysWithItsFirstVm) {
-  const std::string previous_name = "ovr8d8d10399de4";
-  run_shell("ip tuntap add " + previous_name + " mode tap");
-  EXPECT_EQ(resolve_relay_name(make_vm(7, kWeb, "vnet0")), previous_name);
-  EXPECT_EQ(resolve_relay_name(make_vm(7, kWeb, "vnet5")), previous_name);
-  EXPECT_EQ(resolve_relay_name(make_vm(8, kWeb, "vnet0")), get_relay_name(8, kWeb));
 }
 
 }  // namespace

@@ -80,6 +80,16 @@ inline int count_drop(State& state, SteeringCounter counter) {
   return kDrop;
 }
 
+/// Also counts it for the VM of `slot`, in the field `count`.
+inline int count_guest_drop(State& state, SteeringCounter counter, uint32_t vni, Slot& slot,
+                            uint64_t GuestDrops::*count) {
+  const AddressKey key = {slot.mac, vni, 0};
+  if (GuestDrops* drops = find_value(guest_drop_map, key)) {
+    __sync_fetch_and_add(&(drops->*count), 1);
+  }
+  return count_drop(state, counter);
+}
+
 inline int return_to_device(uint32_t slot_index) {
   Slot* slot = find_value(slot_map, slot_index);
   return slot != nullptr ? redirect_packet(slot->ifindex, BPF_F_INGRESS) : kDrop;

@@ -116,7 +116,8 @@ inline int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice
     return kContinue;
   }
   if (!is_own_address) {
-    return count_drop(state, mac == 0 ? kNoPort : kSpoofedSource);
+    return count_guest_drop(state, mac == 0 ? kNoPort : kSpoofedSource, device.vni, *slot,
+                            &GuestDrops::sent_count);
   }
   if (is_link_local_group(addresses.destination)) {
     return kDrop;
@@ -226,7 +227,9 @@ inline int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& dev
   }
   const bool is_denied =
       (destination->denied_sources[source_index / 64] >> source_index % 64 & 1) != 0;
-  return is_denied ? count_drop(state, kDeniedByRules) : kContinue;
+  return is_denied ? count_guest_drop(state, kDeniedByRules, device.vni, *destination,
+                                      &GuestDrops::received_count)
+                   : kContinue;
 }
 
 /// The hold follows the rules, so a released frame passes without them.

@@ -57,6 +57,10 @@ extern "C" {
 /// The unattached port that has last sent from the address of a VM without a port. The keys have
 /// slot 0.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, uint32_t, 4096, 0> early_map;
+/// overlayd adds and removes an entry with its VM.
+[[gnu::section(
+    ".maps")]] Map<BPF_MAP_TYPE_HASH, AddressKey, GuestDrops, 8 * kSlotCount, BPF_F_NO_PREALLOC>
+    guest_drop_map;
 /// The destinations that replace_destination() has replaced. A key's `mac` is the address's index.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, AddressKey, MacAddress, 32768, 0> replaced_map;
 }

@@ -17,7 +17,8 @@ std::optional<BridgePolicy> find_bridge_policy(const LinkTable& links, int ifind
   std::vector<MarkedInput> lan_ports;
   for (const int port_ifindex : ports) {
     const LinkTable::Link& port = *links.find_link(port_ifindex);
-    if (port.kind != "veth" && port.kind != "tun" && port.kind != "dummy") {
+    if (port.alias == kLanPortAlias ||
+        (port.kind != "veth" && port.kind != "tun" && port.kind != "dummy")) {
       lan_ports.push_back({port_ifindex, port.name, MarkedInput::Kind::kLanPort});
     }
   }

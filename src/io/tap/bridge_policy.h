@@ -29,6 +29,9 @@ struct MarkedInput {
   auto operator<=>(const MarkedInput&) const = default;
 };
 
+/// Declares that a veth or TAP device is a LAN port.
+inline constexpr std::string_view kLanPortAlias = "overlay-lan-port";
+
 struct BridgePolicy {
   /// Set unless the host has a configured address on the bridge. Only frames with this address, the
   /// bridge's own, are then dropped between the TAP device and the bridge's interface, so that a

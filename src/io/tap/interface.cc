@@ -21,12 +21,11 @@ constexpr std::string_view kAlias = "created by overlayd";
 /// Frames that the kernel queues while the worker is busy or a handover is under way.
 constexpr unsigned kQueueLength = 8192;
 
-/// The host would send its neighbor discovery into the port. A gateway may use any source address,
-/// so those frames would count as its guest's, and as the guest's arrival during a move.
+/// The host would send its neighbor discovery into the port.
 void disable_ipv6(const std::string& name) {
   const std::filesystem::path path = "/proc/sys/net/ipv6/conf/" + name + "/disable_ipv6";
   if (std::filesystem::exists(path) && !(std::ofstream(path) << 1 << std::flush)) {
-    spdlog::warn("cannot set {} to 1, so a gateway's port passes the host's frames", path.string());
+    spdlog::warn("cannot set {} to 1, so its port discards the host's frames", path.string());
   }
 }
 
@@ -99,6 +98,10 @@ bool is_in_other_namespace(int device) {
   } catch (const std::runtime_error&) {
     return false;  // It has been deleted.
   }
+}
+
+bool is_relay_name(std::string_view name) {
+  return name.starts_with("ovr") && name.size() == IFNAMSIZ - 1;
 }
 
 bool is_own_alias(std::string_view alias) { return alias == kAlias; }

@@ -29,4 +29,7 @@ bool is_in_other_namespace(int device);
 bool is_own_interface(const std::string& name);
 bool is_own_alias(std::string_view alias);
 
+/// True for a name of the form of bridge::get_relay_name().
+bool is_relay_name(std::string_view name);
+
 }  // namespace overlay::io::tap

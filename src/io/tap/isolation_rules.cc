@@ -35,17 +35,30 @@ constexpr uint32_t kLanPriority = 0x4f56'0000;
 
 /// Each field fills whole 32-bit registers.
 struct SetKey {
-  int ifindex;
+  uint32_t device_key;
   LinkTable::Mac mac;
   uint16_t padding = 0;
 };
 
 const char* get_set_name(PortSet set) {
-  return std::array{"closed", "closed-for-mac", "untracked", "unbridged"}[static_cast<size_t>(set)];
+  constexpr std::array kNames = {"closed",  "closed-for-mac", "untracked", "unbridged",
+                                 "steered", "relays",         "relays"};
+  return kNames[static_cast<size_t>(set)];
+}
+
+uint8_t get_set_family(PortSet set) {
+  if (set == PortSet::kRelayIp) {
+    return NFPROTO_INET;
+  }
+  return set == PortSet::kRelayArp ? NFPROTO_ARP : NFPROTO_BRIDGE;
+}
+
+Hook get_input_hook(uint8_t family) {
+  return family == NFPROTO_ARP ? Hook{kArpInputHook, 0} : Hook{NF_INET_PRE_ROUTING, kInetPriority};
 }
 
 uint32_t get_key_size(PortSet set) {
-  return set == PortSet::kClosedForMac ? sizeof(SetKey) : sizeof(SetKey::ifindex);
+  return set == PortSet::kClosedForMac ? sizeof(SetKey) : sizeof(SetKey::device_key);
 }
 
 void put_lookup(nl_msg* message, PortSet set) {
@@ -81,7 +94,7 @@ void put_drop_rule(nl_msg* message, PortSet set, bool is_input) {
     put_meta_load(message, NFT_META_PKTTYPE);
     put_comparison(message, NFT_CMP_EQ, view_bytes(uint8_t{PACKET_HOST}));
   }
-  put_meta_load(message, is_input ? NFT_META_IIF : NFT_META_OIF);
+  put_device_key_load(message, is_input ? NFT_META_IIF : NFT_META_OIF);
   if (set == PortSet::kClosedForMac) {
     put_expression(message, "payload", [&] {
       put_number(message, NFTA_PAYLOAD_DREG, NFT_REG32_01);
@@ -99,10 +112,21 @@ void put_untracked_fragment_rule(nl_msg* message, uint16_t ether_type) {
   put_meta_load(message, NFT_META_PROTOCOL);
   put_comparison(message, NFT_CMP_EQ, view_bytes(htons(ether_type)));
   put_fragment_match(message, ether_type == wire::kEtherTypeIpv4);
-  put_meta_load(message, NFT_META_IIF);
+  put_device_key_load(message, NFT_META_IIF);
   put_lookup(message, PortSet::kUntracked);
   put_nested(message, NFTA_LIST_ELEM,
              [&] { ::nla_put_string(message, NFTA_EXPR_NAME, "notrack"); });
+}
+
+/// Drops the IPv4 fragments for a group address from the ports in PortSet::kSteered.
+void put_steered_fragment_rule(nl_msg* message) {
+  put_payload_load(message, NFT_PAYLOAD_LL_HEADER, 0, 1);
+  put_bitwise(message, view_bytes(uint8_t{1}), view_bytes(uint8_t{0}));
+  put_comparison(message, NFT_CMP_NEQ, view_bytes(uint8_t{0}));
+  put_meta_load(message, NFT_META_PROTOCOL);
+  put_comparison(message, NFT_CMP_EQ, view_bytes(htons(wire::kEtherTypeIpv4)));
+  put_fragment_match(message, /*is_ipv4=*/true);
+  put_drop_rule(message, PortSet::kSteered, /*is_input=*/true);
 }
 
 bool is_link_local(const MarkedInput& input) {
@@ -127,17 +151,32 @@ std::string get_chain_name(const MarkedInput& input) {
                      fmt::join(std::vector<uint8_t>(input.name.begin(), input.name.end()), ""));
 }
 
+void RuleBatch::add_set(PortSet set) {
+  nl_msg* message = add_command(get_set_family(set), NFT_MSG_NEWSET, NLM_F_CREATE);
+  ::nla_put_string(message, NFTA_SET_NAME, get_set_name(set));
+  put_number(
+      message, NFTA_SET_KEY_TYPE,
+      set == PortSet::kClosedForMac ? kIfindexType << kTypeBitCount | kMacType : kIfindexType);
+  put_number(message, NFTA_SET_KEY_LEN, get_key_size(set));
+  put_number(message, NFTA_SET_ID, get_command_count());
+  put_byte_order(message, ByteOrder::kHost);
+}
+
+void RuleBatch::add_relay_tables() {
+  for (const PortSet set : {PortSet::kRelayIp, PortSet::kRelayArp}) {
+    const uint8_t family = get_set_family(set);
+    add_table(family, NFT_TABLE_F_OWNER);
+    add_set(set);
+    add_chain(family, "relays", get_input_hook(family));
+    add_rule(family, "relays",
+             [&](nl_msg* message) { put_drop_rule(message, set, /*is_input=*/true); });
+  }
+}
+
 void RuleBatch::add_port_sets() {
-  for (const PortSet set :
-       {PortSet::kClosed, PortSet::kClosedForMac, PortSet::kUntracked, PortSet::kUnbridged}) {
-    nl_msg* message = add_command(NFPROTO_BRIDGE, NFT_MSG_NEWSET, NLM_F_CREATE);
-    ::nla_put_string(message, NFTA_SET_NAME, get_set_name(set));
-    put_number(
-        message, NFTA_SET_KEY_TYPE,
-        set == PortSet::kClosedForMac ? kIfindexType << kTypeBitCount | kMacType : kIfindexType);
-    put_number(message, NFTA_SET_KEY_LEN, get_key_size(set));
-    put_number(message, NFTA_SET_ID, get_command_count());
-    put_byte_order(message, ByteOrder::kHost);
+  for (const PortSet set : {PortSet::kClosed, PortSet::kClosedForMac, PortSet::kUntracked,
+                            PortSet::kUnbridged, PortSet::kSteered}) {
+    add_set(set);
   }
   for (const bool is_input : {true, false}) {
     const std::string chain = is_input ? "input" : "output";
@@ -148,6 +187,7 @@ void RuleBatch::add_port_sets() {
                [&](nl_msg* message) { put_drop_rule(message, set, is_input); });
     }
   }
+  add_rule(NFPROTO_BRIDGE, "input", put_steered_fragment_rule);
 }
 
 void RuleBatch::add_untracked_fragment_chain() {
@@ -160,9 +200,9 @@ void RuleBatch::add_untracked_fragment_chain() {
 }
 
 void RuleBatch::add_element_command(int command, int flags, const PortSetElement& element) {
-  nl_msg* message = add_command(NFPROTO_BRIDGE, command, flags);
+  nl_msg* message = add_command(get_set_family(element.set), command, flags);
   ::nla_put_string(message, NFTA_SET_ELEM_LIST_SET, get_set_name(element.set));
-  const SetKey key = {element.ifindex, element.mac};
+  const SetKey key = {make_device_key(element.ifindex), element.mac};
   put_nested(message, NFTA_SET_ELEM_LIST_ELEMENTS, [&] {
     put_nested(message, NFTA_LIST_ELEM, [&] {
       put_nested(message, NFTA_SET_ELEM_KEY,
@@ -183,9 +223,7 @@ void RuleBatch::add_marking_chain(const MarkedInput& input) {
   const std::string name = get_chain_name(input);
   const uint8_t family = get_family(input);
   if (is_link_local(input)) {
-    add_chain(
-        family, name,
-        family == NFPROTO_ARP ? Hook{kArpInputHook, 0} : Hook{NF_INET_PRE_ROUTING, kInetPriority});
+    add_chain(family, name, get_input_hook(family));
     return add_rule(family, name, put_link_local_rule);
   }
   add_chain(family, name,
@@ -193,8 +231,8 @@ void RuleBatch::add_marking_chain(const MarkedInput& input) {
                                      : Hook{NF_NETDEV_INGRESS, 0, input.name});
   add_rule(family, name, [&](nl_msg* message) {
     // Since Linux 6.16 a netdev chain also attaches to a later device with the same name.
-    put_meta_load(message, NFT_META_IIF);
-    put_comparison(message, NFT_CMP_EQ, view_bytes(input.ifindex));
+    put_device_key_load(message, NFT_META_IIF);
+    put_comparison(message, NFT_CMP_EQ, view_bytes(make_device_key(input.ifindex)));
     if (input.kind == MarkedInput::Kind::kLanPort) {
       return put_lan_priority_rule(message);
     }

@@ -6,7 +6,7 @@
 
 namespace overlay::io::tap {
 
-/// The sets of a bridge table. Each holds bridge ports.
+/// The sets of devices. All but the last two are in a bridge table.
 enum class PortSet : uint8_t {
   /// Nothing passes between the port and its bridge's own interface.
   kClosed,
@@ -17,6 +17,11 @@ enum class PortSet : uint8_t {
   /// For a device that may join a bridge at any time. As kClosed, but on input only for the frames
   /// that the bridge has marked as the host's, so that a macvlan device above it loses none.
   kUnbridged,
+  /// Multicast IPv4 fragments from the port do not reach the macvlan devices above its bridge.
+  kSteered,
+  /// No IP or ARP packet from the device reaches the host. Unlike a netdev chain, they name none.
+  kRelayIp,
+  kRelayArp,
 };
 
 struct PortSetElement {
@@ -40,6 +45,7 @@ class RuleBatch : public nftables::Batch {
 
   /// With the rules that drop by them.
   void add_port_sets();
+  void add_relay_tables();
   void add_untracked_fragment_chain();
   void add_element(const PortSetElement& element);
   void remove_element(const PortSetElement& element);
@@ -47,6 +53,7 @@ class RuleBatch : public nftables::Batch {
   void remove_chain(uint8_t family, const std::string& name);
 
  private:
+  void add_set(PortSet set);
   void add_element_command(int command, int flags, const PortSetElement& element);
 };
 

@@ -76,7 +76,7 @@ PersistentIsolation::PersistentIsolation(bool has_owned_copy) {
 bool PersistentIsolation::update_tables(const LinkTable& links) {
   std::set<int> masters;
   for (const auto& [ifindex, link] : links.get_links()) {
-    if (link.is_vm_port) {
+    if (link.vm_mac) {
       masters.insert(link.master_ifindex);
     }
   }

@@ -3,7 +3,6 @@
 #include <sys/uio.h>
 
 #include <atomic>
-#include <fstream>
 #include <mutex>
 
 #include "common/system_error.h"
@@ -30,12 +29,6 @@ constexpr size_t kMaxPacketSize = sizeof(OffloadHeader) + datapath::kMaxGuestFra
 constexpr size_t kReadLimit = 2 * kMaxPacketSize;
 /// Leaves room for segments behind a packet that was read just below the limit.
 constexpr size_t kBufferSize = kReadLimit + 3 * kMaxPacketSize;
-
-bool has_packet_steering(const std::string& interface) {
-  std::string cpu_mask;
-  std::ifstream("/sys/class/net/" + interface + "/queues/rx-0/rps_cpus") >> cpu_mask;
-  return cpu_mask.find_first_not_of("0,") != std::string::npos;
-}
 
 class TapPort final : public Port {
  public:
@@ -74,6 +67,7 @@ class TapPort final : public Port {
   void import_position(const std::string& position) override;
   std::vector<DeviceCounter> get_counters() const override {
     return {{"drop_invalid_frame", invalid_count_},
+            {"drop_host_frame", host_frame_count_},
             {"drop_write_failed", write_failure_count_},
             {"drop_incomplete_datagram", fragments_.get_drop_count()}};
   }
@@ -121,9 +115,7 @@ class TapPort final : public Port {
   }
   void follow_device() {
     isolation_.isolate_device(device_.get());
-    // A bridge would drop a frame above its MTU.
-    fragments_.set_reassembly(isolation_.is_in_host_namespace() && !isolation_.is_bridged() &&
-                              has_packet_steering(get_interface_name()));
+    fragments_.set_reassembly(isolation_.needs_reassembly());
   }
   /// Returns the frame, or nothing if the packet is invalid or has become `segmenter_`'s.
   wire::Bytes accept_packet(wire::MutableBytes packet);
@@ -151,6 +143,7 @@ class TapPort final : public Port {
   bool are_guest_queues_known_ = false;
 
   uint64_t invalid_count_ = 0;
+  uint64_t host_frame_count_ = 0;
   std::atomic<uint64_t> write_failure_count_ = 0;
   uint64_t untaken_invalid_count_ = 0;
   datapath::DiscardCounter discards_;
@@ -195,6 +188,12 @@ wire::Bytes TapPort::accept_packet(wire::MutableBytes packet) {
       packet.size() < kMaxPacketSize) {
     std::memcpy(&header, packet.data(), sizeof(header));
     const wire::MutableBytes frame = packet.subspan(sizeof(header));
+    // A gateway may use any source address, so the host's frame would pass as its guest's.
+    if (const uint64_t mac = isolation_.get_host_mac();
+        mac != 0 && wire::load_mac(&frame[6]) == mac) {
+      ++host_frame_count_;
+      return {};
+    }
     if (header.segmentation_type != tap::kSegmentationNone) {
       segmenter_ = tap::Segmenter::parse_packet(header, frame);
       segmented_packet_ = packet;

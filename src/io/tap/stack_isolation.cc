@@ -2,16 +2,27 @@
 
 #include <net/if.h>
 
+#include <fstream>
 #include <map>
 #include <mutex>
 
 #include "io/tap/interface.h"
+#include "wire/bytes.h"
 
 // These conflict with the C library's headers unless they come after them.
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 
 namespace overlay::io::tap {
+namespace {
+
+bool has_packet_steering(const std::string& interface) {
+  std::string cpu_mask;
+  std::ifstream("/sys/class/net/" + interface + "/queues/rx-0/rps_cpus") >> cpu_mask;
+  return cpu_mask.find_first_not_of("0,") != std::string::npos;
+}
+
+}  // namespace
 
 /// All ports of a namespace share one table, because closing its socket waits for an RCU grace
 /// period, also when the process crashes.
@@ -51,9 +62,14 @@ class StackIsolation::Table {
     const std::lock_guard lock(mutex_);
     Rules new_rules = interface.empty() ? Rules() : make_rules(interface);
     if (new_rules.inputs == rules.inputs && new_rules.elements == rules.elements) {
+      rules = std::move(new_rules);
       return;
     }
     RuleBatch additions(name_);
+    const bool is_relay = is_relay_name(interface);
+    if (is_relay && !has_relay_tables_) {
+      additions.add_relay_tables();
+    }
     for (const MarkedInput& input : new_rules.inputs) {
       if (!input_use_counts_.contains(input)) {
         additions.add_table(get_family(input), NFT_TABLE_F_OWNER);
@@ -67,6 +83,7 @@ class StackIsolation::Table {
     }
     check_netlink_result(additions.run_commands(socket_.get()),
                          "isolate " + interface + " from the host with nftables");
+    has_relay_tables_ |= is_relay;
     for (const MarkedInput& input : new_rules.inputs) {
       ++input_use_counts_[input];
     }
@@ -94,13 +111,28 @@ class StackIsolation::Table {
       check_netlink_result(bridge_table_result_, kCreationOperation);
     }
     const BridgePolicy policy = bridge.value_or(BridgePolicy());
-    Rules rules = {policy.marked_inputs, {}, bridge.has_value()};
-    rules.inputs.push_back({ifindex, interface});
+    Rules rules = {policy.marked_inputs};
+    if (link != nullptr && link->mac != link->vm_mac) {
+      rules.host_mac = wire::load_mac(link->mac.data());
+    }
     if (bridge_table_result_ == 0) {
       const PortSet set = policy.own_mac ? PortSet::kClosedForMac : PortSet::kClosed;
       rules.elements = {
           {PortSet::kUntracked, ifindex},
           {bridge ? set : PortSet::kUnbridged, ifindex, policy.own_mac.value_or(LinkTable::Mac())}};
+    }
+    if (is_relay_name(interface)) {
+      rules.elements.insert({{PortSet::kRelayIp, ifindex}, {PortSet::kRelayArp, ifindex}});
+      return rules;
+    }
+    rules.inputs.push_back({ifindex, interface});
+    if (has_packet_steering(interface) ||
+        (bridge && has_packet_steering(links_.find_link(link->master_ifindex)->name))) {
+      // A bridge's other ports would drop a frame above their MTU.
+      rules.needs_reassembly = !bridge || links_.get_ports(link->master_ifindex).size() == 1;
+      if (!rules.needs_reassembly) {
+        rules.elements.insert({PortSet::kSteered, ifindex});
+      }
     }
     for (const int port_ifindex : policy.untracked_ports) {
       rules.elements.insert({PortSet::kUntracked, port_ifindex});
@@ -135,6 +167,7 @@ class StackIsolation::Table {
   std::string name_ = nftables::make_owned_table_name("overlayd", socket_.get());
   /// A libnl error code. Only a host with a bridged device needs that table.
   int bridge_table_result_ = 0;
+  bool has_relay_tables_ = false;
   /// The ports of one bridge share rules.
   std::map<MarkedInput, size_t> input_use_counts_;
   std::map<PortSetElement, size_t> element_use_counts_;
@@ -155,6 +188,7 @@ void StackIsolation::isolate_device(int device) {
   if (table_) {
     table_->update_rules(interface, rules_);
   }
+  host_mac_ = rules_.host_mac;
 }
 
 }  // namespace overlay::io::tap

@@ -32,8 +32,12 @@ class StackIsolation {
   void isolate_device(int device);
   /// As of the last isolate_device(). Any thread may call it.
   bool is_in_host_namespace() const { return is_in_host_namespace_; }
-  /// As of the last isolate_device(), for its caller.
-  bool is_bridged() const { return rules_.is_bridged; }
+  /// The same. The source address of what the host's own programs send on the device, or 0 if the
+  /// guest has that address too.
+  uint64_t get_host_mac() const { return host_mac_; }
+  /// As of the last isolate_device(), for its caller. With receive packet steering, a macvlan
+  /// device would reassemble fragments on another CPU, at the same time as those of other networks.
+  bool needs_reassembly() const { return rules_.needs_reassembly; }
 
  private:
   class Table;
@@ -41,12 +45,14 @@ class StackIsolation {
   struct Rules {
     std::vector<MarkedInput> inputs;
     std::set<PortSetElement> elements;
-    bool is_bridged = false;
+    bool needs_reassembly = false;
+    uint64_t host_mac = 0;
   };
 
   std::shared_ptr<Table> table_;
   Rules rules_;
   std::atomic<bool> is_in_host_namespace_ = true;
+  std::atomic<uint64_t> host_mac_ = 0;
 };
 
 }  // namespace overlay::io::tap

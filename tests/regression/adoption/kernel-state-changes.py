@@ -51,7 +51,8 @@ def check_changes(fleet, is_control):
         return f"{local.mac} dev {local.port} sticky" in host.run_shell("bridge fdb show")
 
     def has_port_filter():
-        return "oif != @ports iif @ports drop" in host.run_shell("nft list ruleset")
+        return "oif ^ 1073741824 != @ports iif ^ 1073741824 == @ports drop" in host.run_shell(
+            "nft list table bridge overlayd", check=False)
 
     def restart_after(change):
         host.stop_daemon()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A host must get its address by SLAAC on a bridge with a TAP port whose LAN port is a veth device.
 
---control omits the TAP port.
+The alias declares that the device is no guest's. --control omits the TAP port.
 """
 
 import time
@@ -15,7 +15,8 @@ def run_test(is_control):
     fleet.start_hosts()
     run_command("ip netns add lan")
     run_command("ip link add br0 up type bridge mcast_snooping 0; "
-                "ip link add lan0 up master br0 type veth peer name eth0 netns lan", "h1")
+                "ip link add lan0 up master br0 type veth peer name eth0 netns lan; "
+                "ip link set lan0 alias overlay-lan-port", "h1")
     run_command("ip link set eth0 up; ip address add fe80::1/64 dev eth0 nodad", "lan")
     wait_until(lambda: "forwarding" in run_command("bridge link", "h1"), "br0 forwards")
     if not is_control:
