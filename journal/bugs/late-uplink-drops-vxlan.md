@@ -1,0 +1,9 @@
+# VXLAN that arrives on a new device is dropped
+
+Status: fixed. Found by a model that compared Overlay with public reports about other tunnels.
+
+**How it showed:** After routing had moved VXLAN to another device, 0 of 20 frames arrived, and the host had no error.
+
+**Fix:** [The socket lookup](../socket-redirect.md) redirects packets of any device, and `overlayd` attaches the classifier to that device.
+
+**Test:** `tests/regression/adoption/late-uplink-drops-vxlan.py`.
