@@ -146,6 +146,14 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
     request.set_is_dry_run(false);
     request.set_is_daemon_stopped(!is_daemon_running(arguments.adoption.paths.runtime_directory));
   }
+  if (const auto record =
+          is_managed ? bridge::load_adoption_record(arguments.adoption.paths.runtime_directory)
+                     : std::nullopt) {
+    schema::Adoption& adoption = *request.mutable_edit()->mutable_adoption();
+    adoption.mutable_uplink_names()->Assign(record->uplink_names.begin(),
+                                            record->uplink_names.end());
+    adoption.set_uses_clsact(record->hook_type == bridge::HookType::kClsact);
+  }
   ctl::api::WaitRequest wait;
   wait.set_revision(client.make_change(request, /*retries_refusal=*/true).revision());
   wait.set_skips_absent_hosts(true);

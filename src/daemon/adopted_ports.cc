@@ -48,8 +48,9 @@ std::multiset<uint64_t> list_macs(const TableSet& tables, uint32_t vni) {
   return macs;
 }
 
-/// The names of `take-over --uplink` are lost with the state directory. If the device with the
-/// host's `address` receives nothing, the routes to the other hosts replace them.
+/// The tables lack the uplinks of a host that release 0.4.0 has adopted, or that an inventory file
+/// has restored. If the device with the host's `address` receives nothing, the routes to the other
+/// hosts replace them.
 std::vector<int> select_uplinks(const bridge::AdoptionRecord& record,
                                 std::span<const bridge::Link> links, wire::Ipv4Address address,
                                 const TableSet& tables, std::vector<std::string>& problems) {
@@ -182,6 +183,12 @@ void AdoptedPorts::open_classifier() {
     is_new = !steering && (record_ || should_adopt());
     if (is_new) {
       spdlog::info("adopting the host again");
+      if (const schema::Adoption* adoption = record_ ? nullptr : find_stored_adoption()) {
+        record_ = {
+            .uplink_names = {adoption->uplink_names().begin(), adoption->uplink_names().end()},
+            .hook_type =
+                adoption->uses_clsact() ? bridge::HookType::kClsact : bridge::HookType::kTcx};
+      }
       bridge::Netlink netlink;
       steering = bridge::Steering::install_classifier(
           netlink, {record_.value_or(bridge::AdoptionRecord()).hook_type, config_.uplink.address,
@@ -246,9 +253,14 @@ std::vector<std::string> AdoptedPorts::list_adopted_vms() const {
   return names;
 }
 
+const schema::Adoption* AdoptedPorts::find_stored_adoption() const {
+  return host_.state.get_tables().find_adoption(config_.uplink.address);
+}
+
 bool AdoptedPorts::should_adopt() const {
   // Saved tables may predate a hand-back during which overlayd was stopped.
-  return host_.state.has_rejoined() && !has_seen_hand_back_ && !list_adopted_vms().empty();
+  return host_.state.has_rejoined() && !has_seen_hand_back_ &&
+         ((is_managed() && find_stored_adoption() != nullptr) || !list_adopted_vms().empty());
 }
 
 /// take-over saves the record before the host becomes managed, and hand-back removes it after the

@@ -80,7 +80,9 @@ class AdoptedPorts {
   bool needs_redirect() const;
   /// Empty unless the host is managed.
   std::vector<std::string> list_adopted_vms() const;
-  /// True if only a new classifier can serve the adopted VMs.
+  /// What take-over has put into the tables, or null.
+  const schema::Adoption* find_stored_adoption() const;
+  /// True if the tables say that the host needs a classifier.
   bool should_adopt() const;
   void restore_record(Classifier& classifier);
   void save_bridge_names(Classifier& classifier);

@@ -32,6 +32,12 @@ class TableSet {
     const auto entry = hosts_.find(address);
     return entry != hosts_.end() && entry->second.unmanaged();
   }
+  /// Null unless take-over has adopted the host at `address`.
+  const schema::Adoption* find_adoption(uint32_t address) const {
+    const auto entry = hosts_.find(address);
+    return entry != hosts_.end() && entry->second.has_adoption() ? &entry->second.adoption()
+                                                                 : nullptr;
+  }
   /// An exempt host that has a VM in one of the networks, or null.
   const schema::Host* find_exempt_peer() const;
   /// True if an unmanaged host has a VM in one of the networks.

@@ -175,6 +175,9 @@ class ChangePlanner {
       case InventoryEdit::kSetManaged: {
         schema::Host host = get_host(inventory_, edit.set_managed().name()).host;
         host.set_unmanaged(!edit.set_managed().value());
+        if (edit.has_adoption()) {
+          *host.mutable_adoption() = edit.adoption();
+        }
         return write_host(host);
       }
       case InventoryEdit::kSetExempt: {
@@ -215,13 +218,19 @@ class ChangePlanner {
     return require_entry(inventory_.find_network(name), "network", name);
   }
 
-  void write_host(const schema::Host& host) {
+  void write_host(schema::Host host) {
     const HostEntry* current = inventory_.find_host(host.name());
+    if (host.unmanaged()) {
+      host.clear_adoption();
+    } else if (!host.has_adoption() && current != nullptr && current->host.has_adoption() &&
+               current->host.address() == host.address()) {
+      *host.mutable_adoption() = current->host.adoption();
+    }
     if (is_recovery_ && current != nullptr && current->host.address() != host.address()) {
       change_.add_removed_hosts(host.name());
     }
     if (is_recovery_ || current == nullptr || !is_equal(current->host, host)) {
-      *change_.add_hosts() = host;
+      *change_.add_hosts() = std::move(host);
     }
   }
 

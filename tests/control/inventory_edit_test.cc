@@ -16,6 +16,18 @@ TEST_F(InventoryEditTest, TwoVmsSwapTheirMacAddressesInOneChange) {
   EXPECT_EQ(inventory_.find_vm(1, 0x020000000002)->name(), "r1");
 }
 
+TEST_F(InventoryEditTest, AdoptionSurvivesAFileAndEndsWhenTheHostBecomesUnmanaged) {
+  apply_edit("set_managed { name: 'a' value: true } adoption { uplink_names: 'bond0' }");
+  const uint64_t revision = inventory_.get_revision();
+  replace_inventory(kSampleInventory);
+  apply_edit("set_managed { name: 'a' value: true }");
+  EXPECT_EQ(inventory_.get_revision(), revision);
+  EXPECT_EQ(inventory_.find_host("a")->host.adoption().uplink_names().size(), 1);
+  apply_edit("set_managed { name: 'a' value: false }");
+  apply_edit("set_managed { name: 'a' value: true }");
+  EXPECT_FALSE(inventory_.find_host("a")->host.has_adoption());
+}
+
 TEST_F(InventoryEditTest, ChangedHostInAFileStartsAMoveAndTheSameFileKeepsIt) {
   const std::string moved =
       absl::StrReplaceAll(kSampleInventory, {{"host = \"b\"", "host = \"c\""}});
