@@ -86,7 +86,8 @@ void ResendLog::add_frame(PathId path, uint8_t lane,
   SentFrames& sent_frames = context_.sent_frames;
   SentQueue& queue = get_queue(path);
   queue.is_unused = false;
-  sent_frames.add_frame(queue, encapsulation, frame, lane, outer_size, context_.now);
+  sent_frames.add_frame(queue, encapsulation, frame, lane, session_.is_unleased() ? 0 : outer_size,
+                        context_.now);
   while (session_.is_unleased() && sent_frames.get_used_bytes() > kSmallCapacityBytes &&
          queue.byte_count > kSmallCapacityBytes / wire::kLaneCount) {
     sent_frames.evict_frame(queue);

@@ -22,6 +22,8 @@ struct SentFrame {
   protocol::Time sent_at;
   wire::FrameIdentity identity;
   uint16_t size = 0;
+  /// 0 for a frame without a lease. The peer's kernel may have delivered that, so its absence from
+  /// a later digest is no sign of a small MTU.
   uint16_t outer_size = 0;
   uint8_t lane = 0;
   /// An earlier transmission of the frame was lost.
