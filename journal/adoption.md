@@ -2,6 +2,8 @@
 
 All figures: a 32-vCPU EPYC VM, Linux 7.3, shared with other builds and tests (load 30 to 50).
 
+The hold of the whole host that this file describes was [replaced](owner-change.md) in release 0.5.0.
+
 ## Problem
 
 QEMU holds the TAP descriptor and the kernel's VXLAN socket holds UDP 4789. Both directions must move

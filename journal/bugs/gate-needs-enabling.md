@@ -1,6 +1,6 @@
 # A host that boots as kernel VXLAN passes no start gate unless the operator has enabled it
 
-Status: open. Severity 2. A documented limit.
+Status: fixed. Severity 2. A documented limit.
 
 **How it shows:** a guest runs within 3 s of the last grant before the reboot, and the operator then runs `host unmanage --force`. 1 of 50 frames for it is lost. With `overlayd gate` in the boot, none is.
 
@@ -12,4 +12,6 @@ and delayed the network of every boot by 5.1 s. It is undone. `Also=` in `overla
 An operator who stops `overlayd` and creates VXLAN devices without a reboot or a hand-back must run `overlayd gate` in any case. No program of
 Overlay takes part in that change.
 
-**Test:** `tests/regression/adoption/gate-needs-enabling.py`, an expected failure.
+**Fix:** `take-over` enables the unit before the host becomes managed, and `hand-back` disables it. The script's boot used to ignore systemd, so no fix could pass it. It now installs the real unit, and runs the gate if `systemctl` calls it enabled.
+
+**Test:** `tests/regression/adoption/gate-needs-enabling.py`.

@@ -1,6 +1,6 @@
 # K26: `take-over --clsact` and its `hand-back` lose frames
 
-Status: fixed from Linux 5.16, which includes Debian 12. Severity 2. Found by an independent model tester of adoption.
+Status: fixed. Kernels before 5.16 are refused. Severity 2. Found by an independent model tester of adoption.
 
 **How it showed:** in six cycles of both commands under up to 10,000 frames/s in each direction, 0 to 100 inbound and 9 to 21 outbound frames were lost, in 3 of 3 runs.
 
@@ -14,7 +14,7 @@ the command's socket, so a crash removes it, and `overlayd` then releases the pa
 
 **Cost:** each device's packets wait once, for as long as the qdisc takes and a shaper needs for its backlog. They lose their `skb->mark`. A backlog of over 2 s is still dropped, with a warning.
 
-**Still open:** Linux 5.14 and 5.15 have no egress hook. The command warns there and adds the qdisc as before. Their frames would have to be held at the ingress of every other device, which was not tried,
-and no test runs those kernels. A device that appears later gets its qdisc from `overlayd`, without a hold.
+**Since 0.5.0:** `overlayd` holds the packets and owns the table. The command refuses a kernel without the egress hook, and a backlog of over 2 s, instead of warning. No test runs such a kernel.
+A device that appears later gets its qdisc from `overlayd`, without a hold.
 
 **Tests:** `ClsactQdiscTest`, which also passed on Debian 12's Linux 6.1, and `tests/regression/adoption/k26-clsact-adoption-loss.py`.
