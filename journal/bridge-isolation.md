@@ -21,7 +21,9 @@ Failures on the way:
 - `iif & 0x80000001` kept `nft` from printing a device's name, but it printed a negative number and could not load it. The operands now have all other bits set.
 - Linux 7.3 silently skips a store of the last 8 bytes of an IPv6 address. The rule stores all 16. Only the test with IPv6 showed it.
 
-Not covered: `nf_conntrack_bridge` reassembles and tracks in one hook, so a mask would be tracked too. There the operator's zones do precede the reassembly.
+`nf_conntrack_bridge` reassembles and tracks in one hook, so a mask would be tracked too. Measured on 6.1: it leaks without zones, and not with them.
+There the operator's zones do precede the reassembly, so `take-over` refuses a bridge firewall without any. It does not check that they differ, and `overlayd` does not
+repeat the check: with libvirt's filters that dump has thousands of rules, and would follow every transaction.
 
 ## Ports without the classifier
 

@@ -7,3 +7,6 @@ One was sent about 0.2 s after the arrival. That script is therefore an extended
 
 **What did not reproduce it:** 94 runs with diagnostics, 24 with eight at once on two CPUs, and 6 with 1 ms between a datagram's fragments.
 The last tested the guess that a datagram straddles the end of the diversion.
+
+With the [fragment masks](../bridge-isolation.md), 24 of 24 runs passed at a load average of 70 to 85, with the hosts' drop and reassembly counters ready to print. The masks are not
+known to be the reason: that test has one network. An untested guess is `ipfrag_max_dist`, by which Linux discards a queue once 64 other fragments from its source have come in between.

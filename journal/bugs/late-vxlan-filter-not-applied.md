@@ -9,6 +9,17 @@ Status: open. Severity 3. Found by a developer. The rest of [late-vxlan-filter-b
 **Failed attempt:** With the classifier as the last `clsact` filter, the discarding filter applied: 0 of 20 frames passed. But behind a filter that only sets a class, the kernel sent all 20 frames
 and overlayd none, so they had no rules, tags or negotiated format. A qdisc would still have no effect.
 
-**Not tried:** Linux has no hook between the qdisc and the encapsulation, so the classifier would have to take the encapsulated packet on the uplink.
+**Second attempt, a prototype with `ip` and `bridge`:** A forwarding entry whose destination is the host's own address makes Linux hand the inner frame to another local VXLAN device,
+without encapsulating it. That is a hook behind the filters and the qdisc, and it keeps large segments whole.
+
+| On the VXLAN device | Frames at the second device, of 20 | On the uplink |
+|---|---|---|
+| Nothing | 20 | 0 |
+| A filter that sets a class | 20 | 0 |
+| A discarding filter, or `pfifo limit 0` | 0 | 0 |
+| An entry for the destination, as FRR or a cloud's agent writes them | 0 | 20 |
+
+The last row is a way past the rules, and those programs keep writing entries. Closing it needs a replaced destination address, which the operator's filters would then misjudge and which has no
+place to wait while the frame is in a qdisc, or a classifier on every uplink's egress. It is not built. The fast path is unaffected either way: only a device with a filter or qdisc would take this detour.
 
 **Test:** `tests/regression/adoption/late-vxlan-filter-not-applied.py`, an expected failure.

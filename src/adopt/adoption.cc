@@ -18,6 +18,7 @@
 #include "bridge/port_binder.h"
 #include "common/file.h"
 #include "common/system_error.h"
+#include "io/bridge_tracking.h"
 
 namespace overlay::adopt {
 namespace {
@@ -85,6 +86,12 @@ class Adoption {
     std::vector<std::string> problems = list_uplink_problems(view_, links_, uplinks);
     if (!is_adopted) {
       check_tunnel_ports();
+      if (const auto table_name = io::find_tracking_table_without_zone()) {
+        problems.push_back(fmt::format(
+            "table bridge {} tracks connections without zones, so Linux can give one tenant "
+            "another's fragments; give each bridge a zone with `ct zone set`",
+            *table_name));
+      }
       std::ranges::move(list_take_over_problems(make_context(daemon), networks_),
                         std::back_inserter(problems));
     }
