@@ -190,7 +190,8 @@ void NeighborHold::release_packets(Queue& queue, Clock::time_point held_until) {
   const auto end = std::ranges::find_if(
       queue.packets, [&](const HeldPacket& held) { return held.held_at > held_until; });
   batch_.clear();
-  for (HeldPacket& held : std::ranges::subrange(queue.packets.begin(), end)) {
+  for (auto entry = queue.packets.begin(); entry != end; ++entry) {
+    HeldPacket& held = *entry;
     queue.byte_count -= held.body.size() + sizeof(HeldPacket);
     held.packet.body = held.body;
     if (held.packet.is_unleased || now - held.held_at <= kMaxLeasedTime) {
