@@ -155,6 +155,8 @@ bool Backlog::start_release(const protocol::PeerSession& session) {
     return false;
   }
   limit_ = Limit::kNone;
+  // Otherwise the turns that the window refuses could always end at the same network.
+  last_vni_ = served_vni_;
   step_budget_ = std::max(context_.release_quota, kMinStepFrameCount) + added_count_;
   return true;
 }
@@ -208,6 +210,7 @@ bool Backlog::admit_frame(const HeldFrame& frame, const protocol::PeerSession& s
 
 HeldFrame* Backlog::release_frame(Turn turn) {
   HeldFrame* frame = context_.hold_pool.pop(lanes_[turn.lane].networks.at(turn.vni).queue);
+  served_vni_ = turn.vni;
   if (is_paced(*frame)) {
     window_.on_frame_sent(context_.now);
   }

@@ -110,8 +110,9 @@ class Backlog {
   uint32_t added_count_ = 0;
   uint32_t step_budget_ = 0;
   uint32_t turn_count_ = 0;
-  /// The network of the last turn.
+  /// The networks of the last turn, and of the last one that released a frame.
   uint32_t last_vni_ = 0;
+  uint32_t served_vni_ = 0;
   protocol::LaneSet large_frame_lanes_ = 0;
   /// Lanes whose queues began with a hold for a switch.
   protocol::LaneSet switch_lanes_ = 0;

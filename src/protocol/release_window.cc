@@ -15,7 +15,7 @@ constexpr uint32_t kMaxSize = 1024;
 constexpr Duration kMaxSizeInterval = 25ms;
 /// The queue delay that a backlog may cause. It rises to what the round trip varies by without one.
 constexpr Duration kMinTargetDelay = 4ms;
-constexpr Duration kMaxTargetDelay = 25ms;
+constexpr Duration kMaxTargetDelay = 8ms;
 constexpr Duration kPacingInterval = 1ms;
 /// The lowest pace, because the delay may be that of a longer route.
 constexpr Duration kMaxFrameInterval = 1ms;

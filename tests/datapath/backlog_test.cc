@@ -16,6 +16,7 @@ class BacklogTest : public ::testing::TestWithParam<Duration> {
   struct Tenant {
     TestVm& sender;
     TestVm& receiver;
+    int flow_count = kFlowCount;
     std::vector<Time> send_times = {};
     std::array<int64_t, kFlowCount> last_numbers = {};
     size_t received_count = 0;
@@ -49,7 +50,7 @@ class BacklogTest : public ::testing::TestWithParam<Duration> {
     wire::store_big_endian<uint32_t>(number.data(), tenant.send_times.size());
     fleet.send_frame(tenant.sender, PacketBuilder(100)
                                         .add_bytes(number)
-                                        .add_udp(tenant.send_times.size() % kFlowCount)
+                                        .add_udp(tenant.send_times.size() % tenant.flow_count)
                                         .add_ipv4({})
                                         .add_ethernet(tenant.receiver.mac, tenant.sender.mac)
                                         .build());
@@ -60,7 +61,7 @@ class BacklogTest : public ::testing::TestWithParam<Duration> {
       const auto number = wire::load_big_endian<uint32_t>(&frame.at(42));
       ++tenant.received_count;
       tenant.reordered_count +=
-          std::exchange(tenant.last_numbers[number % kFlowCount], number) >= number;
+          std::exchange(tenant.last_numbers[number % tenant.flow_count], number) >= number;
       if (const Time sent_at = tenant.send_times.at(number - 1); sent_at >= measured_since) {
         tenant.max_delay = std::max(tenant.max_delay, fleet.now() - sent_at);
       }
@@ -73,8 +74,8 @@ class BacklogTest : public ::testing::TestWithParam<Duration> {
       send_frame(quiet);
       for (int count = 0; count < bulk_frames_per_ms; ++count) {
         send_frame(bulk);
+        fleet.advance(Duration(1ms) / bulk_frames_per_ms);
       }
-      fleet.advance(1ms);
       fleet.sent_datagrams.clear();
       receive_frames(quiet);
       receive_frames(bulk);
@@ -131,6 +132,15 @@ TEST_P(NearlyFullLink, OverflowsNoQueueAfterAnOutage) {
   run_outage(500ms, 13);
   send_streams(5s, 13);
   expect_all_delivered();
+}
+
+TEST_P(NearlyFullLink, OneBulkFlowTakesNoTurnOfAnotherNetwork) {
+  bulk.flow_count = 1;
+  run_outage(1s, 13);
+  measured_since = fleet.now() + 500ms;
+  send_streams(1500ms, 13);
+  EXPECT_GT(quiet.received_count + 20, quiet.send_times.size());
+  EXPECT_LT(quiet.max_delay, GetParam() + 20ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, NearlyFullLink, ::testing::Values(100us, 2ms));

@@ -1,0 +1,39 @@
+# The pace of a backlog
+
+## Problem
+
+After an outage of 3 s, release 0.4.0 sent its backlog in windows of 1,024 frames, at 2 Gbit/s into a link of 200 Mbit/s. The link dropped most of it, and hundreds of other tenants' later frames.
+A lane was one queue for all networks, so a quiet tenant waited behind the bulk one.
+
+## Decision
+
+One held frame leaves for each that a guest adds, which is the load that kernel VXLAN would offer. Everything beyond that is a background transfer: `ReleaseWindow` sizes each window by the round trip of the request behind it.
+Each network has its own queue in a lane, and networks take turns. Frames that have waited under 10 ms, as in most format switches, are not paced. Neither are those for an unmanaged host, which does not reply.
+
+A fixed rate was not built, because no rate suits both 200 Mbit/s and 25 Gbit/s. Neither was control by loss alone, which drops the bystanders' frames in order to learn the capacity.
+
+| `heal-burst-drops-other-tenants`, probes sent after the outage | 0.4.0, three runs | Now, one run on a loaded machine |
+|---|---|---|
+| Lost by the quiet tenant | 443-577 | 0 |
+| Lost by a tenant of kernel VXLAN hosts | 246-301 | 1 |
+| The quiet tenant's slowest | up to 3.6 s | 0.25 s |
+
+With `loss_repair`, whose repairs have their own pace, the two tenants lost 17 and 6 probes. With a target of up to 25 ms they had lost 125 and 55.
+
+In virtual time, `BacklogTest` has a queue of 256 packets. Release 0.4.0 overflowed it by about 7,000 packets after an outage of 1 s, and now none is dropped.
+
+## What failed
+
+| Version | Result |
+|---|---|
+| A first window in proportion to the held rate alone | At a round trip of 1.8 s, frames were still held 7 s later. The first window is now at least 8,000 frames/s |
+| A fixed target of 4 ms | Hosts whose round trip varies by 20 ms stayed at the smallest window. The target now follows that variation, up to 8 ms |
+| The smoothed round trip as the target | At 40 ms it exceeded the queue, which dropped 4,972 packets |
+| Only the sample of the window's own request | That request waits for an earlier one's reply, and the queue is gone by then: 102 packets dropped. The largest sample counts |
+| Halving down to 8 frames | A route that got 29 ms longer looked like a queue. The floor is now 1,000 frames/s, and a delay of 500 ms becomes the new base |
+| A turn for each network, used or not | The turns that a full window refused always ended at the same network. A bulk flow in one lane then took every turn, and the quiet tenant waited 5.3 s |
+| No extension of the hold pool | It shrank to its base size while the backlog was still leaving, and evicted 440 frames |
+
+## Cost
+
+A tenant that uses most of a link keeps its delay until the spare capacity has carried its backlog. Its frames still expire after 6.5 s.
