@@ -103,7 +103,9 @@ bool Path::update_health(const PeerSession& session, Time now) {
   // An idle time cannot show the loss of a frame that closely followed a delivered one.
   const bool is_unconfirmed = (health_ == Health::kDead && now - last_sent_ >= kPathTimeout) ||
                               (!is_healthy() && has_sent_at_resumption(session));
-  if (is_drained(session) || session.is_unleased() || now - last_sent_ > kMaxSuspectAge) {
+  // A marker reports frames for as long as they have copies, and only a fence then drains the path.
+  const Duration max_age = kMaxSuspectAge + (has_lost_frames_ ? kMaxPacketLifetime : Duration{});
+  if (is_drained(session) || session.is_unleased() || now - last_sent_ > max_age) {
     is_suspect_ = is_loss_reported_ = false;
   } else if (has_own_frames_ && now - last_sent_ < kLeaseDuration &&
              (is_unconfirmed ||
