@@ -778,7 +778,9 @@ Vm* Pipeline::check_gateway_notice(Peer& peer, const InboundPacket& packet, cons
 [[gnu::always_inline]] inline bool Pipeline::admit_peer_frame(Peer& peer,
                                                               const InboundPacket& packet,
                                                               const wire::TunnelHeader& header) {
-  if (!responder.accepts(peer.get_inbound(), packet.format)) [[unlikely]] {
+  if (!responder.accepts(peer.get_inbound(), packet.format) &&
+      (peer.is_unmanaged() || !wire::is_lane_port(packet.source_port) ||
+       !responder.accepts_late_frames(packet.format))) [[unlikely]] {
     ++context.counters[kDropFormatMismatch];
     return false;
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/inbound_peer.h"
+#include "protocol/safeguard.h"
 #include "protocol/stage.h"
 #include "protocol/state_fields.h"
 #include "wire/control_message.h"
@@ -24,6 +25,11 @@ class Responder {
     return wire::has_format(open_formats_, format) ||
            (format == wire::kOldFormat &&
             (peer.is_exempt() || (is_exception_open_ && peer.has_exception())));
+  }
+  /// True if a managed peer's frame that has outlived its lease in a closed `format` is still
+  /// delivered. Its sender has waited for it, unless the path is fenced.
+  bool accepts_late_frames(wire::Format format) const {
+    return (format != wire::kOldFormat || allows_exception_) && is_enabled(Safeguard::kLateFrames);
   }
   /// Formats open to any peer, or that a VXLAN-only build could reopen.
   wire::FormatSet get_open_formats() const;

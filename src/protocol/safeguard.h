@@ -30,6 +30,7 @@ enum class Safeguard : uint8_t {
   kGrantPruning,
   kRemovalRelease,
   kRenameKeepsPlacement,
+  kLateFrames,
 };
 
 #ifdef OVERLAY_SIMULATION

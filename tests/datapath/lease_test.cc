@@ -189,14 +189,28 @@ TEST_F(Lease, ASilentHoldersFormatClosesOnlyAfterItsLastGrantAndThePacketLifetim
   fleet.set_stage(1, STAGE_LEGACY);
   fleet.advance(protocol::kLeaseDuration + protocol::kMaxPacketLifetime);
   EXPECT_FALSE(fleet.get_engine(1).is_assignment_in_effect());
-  fleet.inject_datagram(encapsulate_frame(0, 1, kGeneve, kVni, frame));
+  // A lane's frame is delivered in a closed format too.
+  Datagram foreign_datagram = encapsulate_frame(0, 1, kGeneve, kVni, frame);
+  foreign_datagram.source_port = wire::kFirstLanePort - 1;
+  fleet.inject_datagram(foreign_datagram);
   EXPECT_THAT(receiver.received_frames, SizeIs(2));
 
   fleet.advance(200ms);
   EXPECT_TRUE(fleet.get_engine(1).is_assignment_in_effect());
-  fleet.inject_datagram(encapsulate_frame(0, 1, kGeneve, kVni, frame));
+  fleet.inject_datagram(foreign_datagram);
   EXPECT_THAT(receiver.received_frames, SizeIs(2));
   EXPECT_EQ(fleet.get_counter(1, Counter::kDropFormatMismatch), 1);
+}
+
+TEST_F(Lease, AFrameThatOutlivesItsLeaseIsDeliveredInAClosedFormat) {
+  send_stream(10ms, 1ms);
+  forward_link.delays = {5500ms, 5500ms};
+  send_frame();
+  fleet.set_stage(1, STAGE_LEGACY);
+  fleet.advance(5400ms);
+  ASSERT_TRUE(fleet.get_engine(1).is_assignment_in_effect());
+  expect_all_delivered();
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropFormatMismatch), 0);
 }
 
 TEST_F(Lease, ALostFrameIsSentAgainOnlyWithinTheHoldTime) {

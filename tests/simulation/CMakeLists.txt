@@ -53,8 +53,10 @@ add_simulation_test(large_frame_beside_filter --seed 15045862)
 add_simulation_test(late_streams --seed 89 --loss-repair 2 --faults worker-change,mtu)
 add_simulation_test(epochs --count 300 --faults worker-change,mtu)
 add_simulation_test(determinism --count 40 --check-determinism)
-# An expected failure: journal/bugs/k27-brief-outage-loss.md.
-add_simulation_test(open_outage_loss --require-resend --expect "P6 lost" --count 5000)
+# Of the frames that an outage drops, only those around the receiver's reboot may be lost.
+add_simulation_test(outages_beside_reboots --count 300 --check-resend --faults power-loss,partition)
+# The end of a run adopts the unmanaged hosts, while a filter may still drop their VXLAN.
+add_simulation_test(adoption_beside_filter --count 300 --faults filter)
 
 # Each test stops at the first seed that breaks the promise, and fails if none does.
 function(add_safeguard_test safeguard violation)
@@ -62,14 +64,19 @@ function(add_safeguard_test safeguard violation)
     --disable ${safeguard} --expect ${violation} --count 5000 ${ARGN})
 endfunction()
 
+# A late frame is delivered in a closed format, which hides that these safeguards are missing.
+function(add_closing_safeguard_test safeguard)
+  add_safeguard_test(${safeguard} "P1 format mismatch" --disable late-frames ${ARGN})
+endfunction()
+
 add_safeguard_test(drain "P3 reordered")
 add_safeguard_test(restart-drain "P3 reordered")
-add_safeguard_test(arrival-order "P1 format mismatch" --faults pause,toggle,unread-grant)
+add_closing_safeguard_test(arrival-order --faults pause,toggle,unread-grant)
 add_safeguard_test(start-gate "P1 format mismatch")
 add_safeguard_test(disk-distrust "P4 trusted disk")
 add_safeguard_test(close-delay "P1 format mismatch")
 add_safeguard_test(rollback-barrier "P4 rollback barrier")
-add_safeguard_test(lease-from-request "P1 format mismatch" --faults stage,unread-grant)
+add_closing_safeguard_test(lease-from-request --faults stage,unread-grant)
 add_safeguard_test(cross-check "P7 uncontained delay" --faults stage,busy-filter,delay,pause)
 # Either of these two keeps frames out of a filtered port.
 add_safeguard_test(lane-pause "P1 late fallback" --disable cross-check

@@ -166,9 +166,6 @@ class FateChecker {
         return cause;
       }
     }
-    if (world_.requires_resend) {
-      return std::nullopt;
-    }
     if (has_receiver_lost_crash_log(copy, drop)) {
       return "excused: receiver lost its last frames";
     }

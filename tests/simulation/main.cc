@@ -91,6 +91,7 @@ int run_program(int argument_count, char** argument_values) {
       {"grant-pruning", Safeguard::kGrantPruning},
       {"removal-release", Safeguard::kRemovalRelease},
       {"rename-keeps-placement", Safeguard::kRenameKeepsPlacement},
+      {"late-frames", Safeguard::kLateFrames},
   };
   std::vector<std::string> fault_names;
   for (const Fault& fault : get_faults()) {
@@ -121,8 +122,6 @@ int run_program(int argument_count, char** argument_values) {
       ->check(CLI::Range(0, 2));
   app.add_flag("--check-resend", arguments.options.checks_resend,
                "Require that loss_repair sends again what an outage has dropped");
-  app.add_flag("--require-resend", arguments.options.requires_resend,
-               "Require a resend also after a receiver's reboot or a gap's timeout");
   app.add_flag("--trace", arguments.options.is_tracing, "Print every event");
   app.add_flag("--check-determinism", arguments.checks_determinism,
                "Run each seed twice and compare the runs");

@@ -135,12 +135,10 @@ void stop_traffic(World& world) {
 
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
   protocol::disabled_safeguards = options.disabled_safeguards;
-  const bool checks_resend = options.checks_resend || options.requires_resend;
   World world(seed, options.is_tracing,
-              options.loss_repair_network_count.value_or(checks_resend ? 2 : seed % 3));
+              options.loss_repair_network_count.value_or(options.checks_resend ? 2 : seed % 3));
   world.shares_kernel_port = options.shares_kernel_port;
-  world.checks_resend = checks_resend;
-  world.requires_resend = options.requires_resend;
+  world.checks_resend = options.checks_resend;
   RunResult result = {};
   std::vector<Fault> faults = select_faults(world.scheduler.random, options.fault_names);
   for (const Fault& fault : faults) {

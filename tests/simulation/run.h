@@ -19,8 +19,6 @@ struct RunOptions {
   bool shares_kernel_port = false;
   /// Between managed hosts, a drop by a partition, a filter or a dead path is itself no excuse.
   bool checks_resend = false;
-  /// A dropped frame must be sent again also where docs/protocol.md lets a receiver skip its gap.
-  bool requires_resend = false;
   /// How many of the two networks have `loss_repair`. By default both do with `checks_resend`, and
   /// otherwise the seed decides.
   std::optional<int> loss_repair_network_count;
