@@ -1,6 +1,6 @@
 # Frames wait 2 s if their receiver is adopted while VXLAN is filtered
 
-Status: open. Found by the simulation, as "P7 uncontained delay". The held frames arrive, in order.
+Status: fixed for frames that are over 2 s old, and open for newer ones. Found by the simulation, as "P7 uncontained delay". The held frames arrive, in order.
 
 **Trigger:** The underlay drops VXLAN to an unmanaged host, a managed host sends to it, and the host is then adopted. Geneve works from
 then on, but the lanes that have just sent VXLAN hold their frames until 2 s after their last one.
@@ -16,5 +16,7 @@ overlayd does not know which frames its kernel delivered, so sending them again 
 (`FenceHandler::fence_paths`), so only the simulation would gain. Elsewhere the rule would discard frames without copies whenever a whole format is slow.
 A fix needs the classifier to record each path's last frame before the take-over, and the sender to keep copies for an unmanaged host.
 
-**Test:** `simulation_open_adoption_delay`, an expected failure (seed 25 with `--faults filter`). Seed 368 with
-`--faults partition,black-hole,filter` shows it too, and so does default seed 8213485.
+**Partial fix:** the wait counted from the path's last frame, although only the frames without copies matter. It now ends when those are 2 s old. 1,500 seeds with `--faults filter` then passed.
+The wait after a real take-over remains, and the simulation allows it only with `--share-kernel-port`.
+
+**Test:** `simulation_adoption_beside_filter` fails on any late frame.

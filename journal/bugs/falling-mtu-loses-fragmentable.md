@@ -15,3 +15,6 @@ A stronger hash, a whole packet before the segments and a budget removed the fir
 That wait has remained without the segments, so those three changes are worth another attempt.
 
 **Test:** `tests/regression/devices/falling-mtu-loses-fragmentable.py`, an expected failure.
+
+**Since 0.5.0:** by default no frame has a number, and segments no longer exist. The script's datagram is a drop in the middle of a stream, which no repeat can put back in order.
+One that nothing has overtaken is fenced at once, and sent again in fragments.

@@ -20,7 +20,10 @@ That costs frames over 576 bytes one round trip after such a loss. Falls above 1
 
 **Rejected:** receipts from 576 bytes on. Earlier releases sum from 1,200, so the digests would never match.
 
-**Not covered:** an overtaken frame gets no signal if other frames were lost in the same 40 ms, or at a handover during the measurement. Nor does any frame without a copy, or toward release 0.3.0.
+**Second fix:** beside another loss, no size pattern matched the gap. Under steady loss, such a path was therefore never measured. Every frame of 577 to 1,200 bytes in an unexplained gap now waits for a measurement,
+and gets a signal if it exceeds the result. That includes one which was delivered just before the fall. These records also survive a handover.
+
+**Not covered:** a frame without a copy gets no signal.
 Control messages are not split, and a move's reach 1,200 bytes.
 
-**Tests:** `MtuFallTimingTest`, three cases of `MtuFallTest`, `tests/regression/record/k13-path-below-1200.py`.
+**Tests:** `SmallFrameLoss`, `MtuFallTimingTest`, three cases of `MtuFallTest`, `tests/regression/record/k13-path-below-1200.py`.

@@ -18,3 +18,5 @@ Status: open. Severity 2. Found by an independent model tester of adoption.
 **Not tried:** source ports of their own for unleased frames, which would make that filter safe from a sender that has forgotten the fence.
 
 **Test:** `tests/regression/adoption/k7-late-frame-repeated-after-hand-back.py`, an expected failure.
+
+**With the [quarantine](../resend-behind-fence.md):** unchanged. It covers the packet lifetime of 2 s, and the kernel that receives the original after 8 s knows no fence.

@@ -18,3 +18,5 @@ also defeat a fence that survives the reboot, and its control, which keeps the d
 **Not tried:** Saving each fence on disk before its answer. That would put an `fsync` into every path failover, and fail with a hung or restored disk.
 
 **Test:** `tests/regression/adoption/late-frame-repeated-after-reboot.py`, an expected failure.
+
+**With the [quarantine](../resend-behind-fence.md):** unchanged. It covers 2 s, and the test's originals take 30 s. A sparse pair could avoid the port for longer and have it fenced again after a reboot. That would pass this script, but not help a pair that is busy or idle, so it was not built.

@@ -12,3 +12,5 @@ Status: fixed where frames have [sequence numbers](k27-brief-outage-loss.md). Se
 Of 238 frames, 220 were sent again and none arrived twice.
 
 **Tests:** `RetransmissionTest.EndOfABriefDetourNeitherRepeatsNorReordersFrames`, `tests/regression/core/long-route-change-repeats-frames.py`.
+
+**Since 0.5.0:** that fix repeated frames in 4 of 45 runs, where a marker lifted a fence ahead of the late originals. Frames are now [sent again only behind a fence that outlasts them](../resend-behind-fence.md), with or without numbers.

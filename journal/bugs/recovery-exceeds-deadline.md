@@ -1,6 +1,6 @@
 # Beside a dead route, a held frame or its too-big signal is late
 
-Status: open, with no attempt in code. Severity 3. Found by simulation seeds 8215390 and 437 (`--faults stage,partition,black-hole`).
+Status: two of its four cases are fixed. Severity 3. Found by simulation seeds 8215390 and 437 (`--faults stage,partition,black-hole`).
 
 **8215390:** at a round trip of 600 ms, an oversize frame waits 6.3 s for its signal. Its lane meets a dead route, fenced ports and a change of format, and each costs further rounds of markers and probes.
 
@@ -11,4 +11,8 @@ The seed passes before the [last frames survived that change](worker-change-lose
 
 **15045862:** after a filter and lost control packets, a large frame waits 2 s in its sender. It is not traced.
 
-**Tests:** `simulation_open_late_beside_filter`, `simulation_open_late_signal`, `simulation_open_signal_after_worker_change` and `simulation_open_timeout_between_partitions`, expected failures.
+**Fix for 14000219:** the receipts stayed in the crash log of a worker that no longer received their path. They now move with the last frames (`WorkerChange.ADeliveredFrameGetsNoSignalWhenTheMtuThenFalls`).
+
+**Fix for 15045862:** that of [the adoption behind a filter](adoption-behind-filter-holds-frames.md) (`simulation_large_frame_beside_filter`).
+
+**8215390 and 437** are not fixed, and have no test. Changes to the product have shifted their schedules.

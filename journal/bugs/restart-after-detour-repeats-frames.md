@@ -11,3 +11,5 @@ Status: fixed, unless the restart changes the worker count or is a reboot. Sever
 **Cost:** 192 KiB of shared memory for each worker.
 
 **Tests:** `RetransmissionTest.ReceiversCrashAfterADetourRepeatsNoFrame`, `tests/regression/core/restart-after-detour-repeats-frames.py`.
+
+**Since 0.5.0:** a [fence](../resend-behind-fence.md) discards the late originals. It is in the runtime record, whatever the worker count. A reboot that takes under 2 s still loses it.

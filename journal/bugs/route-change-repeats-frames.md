@@ -19,3 +19,5 @@ The lanes now continue if the frame is over 576 bytes and neither the path nor t
 **Not covered:** [long-route-change-repeats-frames](long-route-change-repeats-frames.md).
 
 **Tests:** `ResendTest.FramesThatAMarkerOvertakesOnAShorterRouteArriveOnce`, `tests/regression/core/route-change-repeats-frames.py`.
+
+**Since 0.5.0:** a marker causes no repeat at all, but [a fence that no marker lifts for 2 s](../resend-behind-fence.md).

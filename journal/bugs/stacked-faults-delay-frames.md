@@ -14,4 +14,6 @@ the other peers, so the pair took the pause for a 2 s route. A frame that a 3 ms
 
 **Cost:** on a host with several slow peers, a route of over 400 ms needs a second round of replies before its end is waited out, as on any other host.
 
-**Tests:** `simulation_pause_beside_slow_peer`. `simulation_open_stacked_faults` expects the violation of seed 7116177.
+**Tests:** `simulation_pause_beside_slow_peer`. `simulation_old_frames_without_copies` has seed 7116177.
+
+**Since 0.5.0:** the peak round trip is no longer tracked, because [a fence](../resend-behind-fence.md) makes an early repeat harmless.

@@ -13,3 +13,5 @@ Status: fixed for managed peers. Severity 2. Found by an independent model teste
 transmit timestamps, was designed but not built: a timestamp that never came would throttle a working path.
 
 **Test:** `tests/regression/devices/udp-link-flap-reorder.py`.
+
+**Without sequence numbers:** 0 of 20 flaps reordered the flow. The open cases are the kernel's own reordering, which its VXLAN devices have too.

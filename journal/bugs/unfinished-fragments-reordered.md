@@ -12,3 +12,7 @@ source address (`ipfrag_max_dist`).
 every peer is drained first.
 
 **Test:** `tests/regression/adoption/unfinished-fragments-reordered.py`, an expected failure.
+
+**Rejected, by reading the code: no table, and no ports in the hash of fragmentable traffic.** Linux sends a socket's small datagrams with DF and fragments its large ones, so that would cover all UDP, and TCP that a gateway fragments.
+Every such flow would change its lane at a handover from 0.4.0, and nothing drains a lane toward an unmanaged host. Hosts also name lanes by this hash in a move, so a mixed fleet would release the wrong ones.
+All UDP between two VMs would take one path, too. A larger table would pass the script and only move the bound.
