@@ -86,7 +86,8 @@ void SmallFrameLosses::on_gap(protocol::PathId path, const SentFrame& first, con
   const SizeLoss candidates = loss.value_or(SizeLoss{frames, 0});
   for (const SentFrame* frame : candidates.frames) {
     if (frame->outer_size >= candidates.min_size) {
-      add_loss(path, *frame, /*is_certain=*/loss.has_value());
+      // With loss repair, the frame may only wait behind a gap that other frames have passed.
+      add_loss(path, *frame, /*is_certain=*/loss && !frame->encapsulation->has_loss_repair);
     }
   }
 }
