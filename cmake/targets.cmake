@@ -48,18 +48,22 @@ function(overlay_add_test name)
   endforeach()
 endfunction()
 
-# overlay_embed_bpf(NAME ...): compiles each NAME.bpf.cc, and gives NAME.cc its BPF_OBJECT_PATH.
+# overlay_embed_bpf(NAME ... [CPU v3]): compiles each NAME.bpf.cc, and gives NAME.cc its BPF_OBJECT_PATH.
 # The BPF target has no headers of its own. A program takes only inline code from the host's.
 function(overlay_embed_bpf)
+  cmake_parse_arguments(ARG "" CPU "" ${ARGN})
+  if(NOT ARG_CPU)
+    set(ARG_CPU v3)
+  endif()
   find_program(BPF_COMPILER clang REQUIRED)
   set(host_includes ${CMAKE_CXX_IMPLICIT_INCLUDE_DIRECTORIES})
   list(FILTER host_includes EXCLUDE REGEX "/lib/(gcc|llvm[^/]*|clang)/")
   list(TRANSFORM host_includes PREPEND -idirafter)
-  foreach(name IN LISTS ARGN)
+  foreach(name IN LISTS ARG_UNPARSED_ARGUMENTS)
     cmake_path(GET name FILENAME file_name)
     set(object ${CMAKE_CURRENT_BINARY_DIR}/${file_name}.bpf.o)
     add_custom_command(OUTPUT ${object} DEPENDS ${name}.bpf.cc DEPFILE ${object}.d
-      VERBATIM COMMAND ${BPF_COMPILER} -std=c++20 -target bpf -mcpu=v3 -O2 -g -Wall -Werror
+      VERBATIM COMMAND ${BPF_COMPILER} -std=c++20 -target bpf -mcpu=${ARG_CPU} -O2 -g -Wall -Werror
         -fno-exceptions -D_GNU_SOURCE -D__${CMAKE_SYSTEM_PROCESSOR}__ -I${PROJECT_SOURCE_DIR}/src
         -nostdlibinc ${host_includes} -MD -MF ${object}.d
         -c ${CMAKE_CURRENT_SOURCE_DIR}/${name}.bpf.cc -o ${object})

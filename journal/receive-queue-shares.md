@@ -28,11 +28,15 @@ A larger ring would lock twice the memory, and release 0.4.0 could not import it
 
 - **A socket filter cannot see a packet's real memory.** The cost is an estimate, and the socket's limit rose from 64 to 512 MiB so that the shares bind first. A driver that
   uses a page for each small packet takes five times the estimate, and several floods can then still reach the limit.
+- **`net.ipv4.udp_mem` limits all sockets together.** In a test guest with 768 MiB it was reached before one network's share, and the other network lost its packets.
 - **The counts can drift,** when the kernel drops a charged packet or packets precede the program. The reader sets them to zero when it finds the queue empty and the total is not.
-- **A coalesced run can hold several networks.** It is charged to the first. Before dropping one, the filter looks at each segment, and admits the run if one is within its share.
+- **A coalesced run can hold several networks.** It is charged to the first. Before dropping one, the filter finds its second network, and admits the run if that is within its share.
+  Testing every segment needs a loop, which the verifier refuses without `CAP_PERFMON`, or `bpf_loop`, which needs BTF that the kernel refuses for C++ names.
 - **Release 0.4.0 inherits the program in a handover, and credits nothing.** That would stop all traffic after 80 MiB. The first version disabled the program in `Uplink::stop()`, and passed its
   unit test. A handover pauses the workers, and never calls `stop()`. `share-program-blocks-previous-release.py` lost its 97th batch. The program is now disabled in `export_position()`.
   On AF_XDP it stays enabled if the successor has imported the map, because the ring lasts only a few milliseconds.
+- **The first filter did not load under the shipped unit.** Every test had passed, as root or on Linux 7.3. Without `CAP_PERFMON`, Linux 6.1 refuses an array index that a
+  branch has chosen. `packaging/verify-package` found it, and `io_share_filter_test` now loads the filter that way. A kernel that refuses the filter costs a warning, not the start.
 - **A handover from 0.4.0 keeps that release's XDP program.** Replacing it would forget where the fragments in flight have gone, so the shares begin with the next restart.
 
 The XDP program was assembled by hand. It is now C++, and shares the admission code with the socket filter.

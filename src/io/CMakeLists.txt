@@ -2,7 +2,9 @@ overlay_add_proto(overlay_io_state FILES state.proto)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "\\.bpf\\.cc$")
-overlay_embed_bpf(udp/share_filter xdp/program)
+# v3 spills 32-bit registers, which the verifier of Linux 6.1 can refuse without CAP_PERFMON.
+overlay_embed_bpf(udp/share_filter CPU v2)
+overlay_embed_bpf(xdp/program)
 add_library(overlay_io STATIC ${sources})
 target_link_libraries(overlay_io PUBLIC
   overlay_io_state overlay_common overlay_wire absl::flat_hash_map PkgConfig::bpf PkgConfig::netlink

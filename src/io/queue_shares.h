@@ -20,9 +20,15 @@ namespace overlay::io {
 struct QueueShares {
   /// Networks whose VNIs differ by a multiple of this prime have one share.
   static constexpr uint32_t kNetworkCount = 16381;
+  static constexpr uint32_t kShareCount = 16384;
 
+  /// kNetworkCount for control messages. It has no branch: without CAP_PERFMON, Linux 6.1 refuses
+  /// an index whose range depends on the path to its use.
   static constexpr uint32_t get_share_index(uint32_t vni) {
-    return vni == wire::kManagementVni ? kNetworkCount : vni % kNetworkCount;
+    static_assert(wire::kManagementVni == (1 << 24) - 1);
+    const uint32_t is_control = (vni + 1) >> 24;
+    return vni % kNetworkCount +
+           is_control * (kNetworkCount - wire::kManagementVni % kNetworkCount);
   }
 
   /// In the unit of the costs. While it is 0, every packet is admitted.
@@ -35,7 +41,7 @@ struct QueueShares {
   uint32_t handover_number;
   uint32_t accepted_handover_number;
   /// By get_share_index().
-  int32_t costs[kNetworkCount + 1];  // NOLINT(modernize-avoid-c-arrays)
+  int32_t costs[kShareCount];  // NOLINT(modernize-avoid-c-arrays)
 };
 
 /// Every format has the VNI here in its header.

@@ -21,6 +21,8 @@ function(add_bond_test name filter)
   set_tests_properties(io_${name}_test PROPERTIES LABELS system TIMEOUT 300)
 endfunction()
 
+# That kernel also has an older BPF verifier.
+add_bond_test(share_filter "ShareFilterTest.*:*FloodOfAnUnreadQueue*/Xdp")
 add_bond_test(backup_bond "*BondCarries*/Udp:*BondCarries*/Xdp:*DropsOnly*/Xdp"
   "OVERLAY_TEST_BOND=mode active-backup miimon 50")
 add_bond_test(hashing_bond "*BondCarries*/Xdp:*PortUnreachable*/Xdp"

@@ -1,12 +1,16 @@
 // Two hosts on a veth pair. The peer always has the UDP uplink, so the kernel checks what the
 // AF_XDP uplink sends.
 #include <gmock/gmock.h>
+#include <linux/capability.h>
 #include <poll.h>
+#include <sys/syscall.h>
 
+#include <future>
 #include <map>
 #include <thread>
 
 #include "common/file.h"
+#include "io/udp/share_filter.h"
 #include "io/udp/socket.h"
 #include "tests/io/network_namespace.h"
 #include "tests/io/support.h"
@@ -623,6 +627,18 @@ TEST_P(QueueShareTest, ProgramDropsNothingForASuccessorThatDoesNotKnowIt) {
   EXPECT_EQ(count_queued_packets()[kFloodVni], 80 * kRunLength);
   send_flood();
   EXPECT_GT(get_counter(*host_[0], "frames_over_share"), 0);
+}
+
+// The verifier is stricter without CAP_PERFMON.
+TEST(ShareFilterTest, LoadsWithOnlyCapBpf) {
+  const auto load_filter = [] {
+    __user_cap_header_struct header = {_LINUX_CAPABILITY_VERSION_3, 0};
+    std::array<__user_cap_data_struct, 2> sets = {};
+    sets[CAP_TO_INDEX(CAP_BPF)] = {CAP_TO_MASK(CAP_BPF), CAP_TO_MASK(CAP_BPF), 0};
+    common::check_system_call(::syscall(SYS_capset, &header, sets.data()), "drop capabilities");
+    return io::udp::ShareFilter::load_filter().has_value();
+  };
+  EXPECT_TRUE(std::async(std::launch::async, load_filter).get());
 }
 
 INSTANTIATE_TEST_SUITE_P(Types, QueueShareTest,

@@ -8,8 +8,8 @@ namespace overlay::io::bpf {
 
 [[gnu::always_inline]] inline int32_t& get_cost(QueueShares& shares, uint32_t vni) {
   uint64_t index = QueueShares::get_share_index(vni);
-  asm volatile("" : "+r"(index));  // The verifier needs the comparison below.
-  return shares.costs[index <= QueueShares::kNetworkCount ? index : 0];
+  asm volatile("" : "+r"(index));  // The verifier needs the mask below.
+  return shares.costs[index & (QueueShares::kShareCount - 1)];
 }
 
 [[gnu::always_inline]] inline int64_t get_free_capacity(const QueueShares& shares) {

@@ -12,54 +12,64 @@ extern "C" {
 
 namespace {
 
-constexpr int kAccept = -1;
-constexpr int kDrop = 0;
+constexpr int64_t kAccept = UINT32_MAX;
+constexpr int64_t kDrop = 0;
 /// Linux's limit for GRO.
-constexpr uint32_t kMaxSegmentCount = 64;
+constexpr uint64_t kMaxSegmentCount = 64;
 
-/// 0 if the datagram at `offset` of the payload is too short.
-[[gnu::always_inline]] inline uint32_t load_vni(const __sk_buff* skb, uint32_t offset) {
-  uint32_t word = 0;
-  load_bytes(skb, overlay::wire::kUdpHeaderSize + offset + kVniOffset, &word, sizeof(word));
-  return __builtin_bswap32(word) >> 8;
+/// The VNI's bytes in the datagram at `offset` of the payload, or 0 if that is too short. `word` is
+/// a buffer, which newer verifiers require to be initialized.
+[[gnu::always_inline]] inline uint64_t load_raw_vni(const __sk_buff* skb, uint64_t offset,
+                                                    uint32_t& word) {
+  load_bytes(skb, overlay::wire::kUdpHeaderSize + kVniOffset + offset, &word, sizeof(word));
+  return word & __builtin_bswap32(0xFFFFFF00);
+}
+
+[[gnu::always_inline]] inline uint64_t decode_vni(uint64_t raw_vni) {
+  return __builtin_bswap32(raw_vni) >> 8;
 }
 
 /// GSO and GRO coalesce the datagrams of one source port, whatever their networks. A run is charged
-/// to its first network, but is not dropped at the expense of another until the queue is nearly
-/// full.
-[[gnu::always_inline]] inline bool has_segment_within_share(const __sk_buff* skb,
-                                                            QueueShares& shares,
-                                                            uint32_t payload_size) {
-  if (skb->gso_size == 0 || get_free_capacity(shares) < shares.capacity >> 4) {
+/// to its first network, but is not dropped at the second's expense until the queue is nearly full.
+[[gnu::always_inline]] inline bool is_second_network_within_share(const __sk_buff* skb,
+                                                                  QueueShares& shares,
+                                                                  uint64_t first_raw_vni) {
+  const uint64_t segment_size = skb->gso_size;
+  if (segment_size == 0 || get_free_capacity(shares) < shares.capacity >> 4) {
     return false;
   }
-  uint32_t offset = skb->gso_size;
-#pragma nounroll
-  for (uint32_t index = 1; index < kMaxSegmentCount && offset < payload_size; ++index) {
-    if (is_within_share(shares, load_vni(skb, offset))) {
-      return true;
+  uint64_t raw_vni = first_raw_vni;
+  uint32_t word = 0;
+  // Without CAP_PERFMON, the verifier follows a loop past its end.
+#pragma unroll
+  for (uint64_t index = 1; index < kMaxSegmentCount; ++index) {
+    raw_vni = load_raw_vni(skb, index * segment_size, word);
+    if (raw_vni != first_raw_vni) {
+      break;
     }
-    offset += skb->gso_size;
   }
-  return false;
+  return raw_vni != first_raw_vni && raw_vni != 0 && is_within_share(shares, decode_vni(raw_vni));
 }
 
 }  // namespace
 
-extern "C" [[gnu::section("socket")]] int overlay_shares(__sk_buff* skb) {
+extern "C" [[gnu::section("socket")]] int64_t overlay_shares(__sk_buff* skb) {
   QueueShares* shares = find_value(share_map, 0);
   if (shares == nullptr) {
     return kAccept;
   }
-  const uint32_t payload_size = skb->len - overlay::wire::kUdpHeaderSize;
-  const uint32_t segment_size = skb->gso_size;
-  const uint32_t segment_count =
+  uint32_t word = 0;
+  const uint64_t raw_vni = load_raw_vni(skb, 0, word);
+  const bool is_admitted = is_within_share(*shares, decode_vni(raw_vni)) ||
+                           is_second_network_within_share(skb, *shares, raw_vni);
+  const uint64_t payload_size = skb->len - overlay::wire::kUdpHeaderSize;
+  const uint64_t segment_size = skb->gso_size;
+  const uint64_t segment_count =
       segment_size == 0 ? 1 : (payload_size + segment_size - 1) / segment_size;
-  const uint32_t vni = load_vni(skb, 0);
-  if (!is_within_share(*shares, vni) && !has_segment_within_share(skb, *shares, payload_size)) {
-    count_drop(*shares, vni, segment_count);
+  if (!is_admitted) {
+    count_drop(*shares, decode_vni(raw_vni), segment_count);
     return kDrop;
   }
-  charge_packet(*shares, vni, get_datagram_cost(payload_size, segment_count));
+  charge_packet(*shares, decode_vni(raw_vni), get_datagram_cost(payload_size, segment_count));
   return kAccept;
 }

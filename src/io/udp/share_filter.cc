@@ -32,12 +32,9 @@ std::optional<ShareFilter> ShareFilter::load_filter() {
   try {
     return ShareFilter(create_share_map(1));
   } catch (const std::system_error& error) {
-    if (error.code() != std::errc::operation_not_permitted) {
-      throw;
-    }
     static std::once_flag warned;
     std::call_once(warned, [&] {
-      spdlog::warn("without CAP_BPF, one network's flood can fill the receive queue: {}",
+      spdlog::warn("one network's flood can fill the receive queue, whose filter needs CAP_BPF: {}",
                    error.what());
     });
     return std::nullopt;

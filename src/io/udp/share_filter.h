@@ -13,7 +13,7 @@ class ShareFilter {
   /// no later.
   static constexpr int32_t kMaxNetworkCost = 80 << 20;
 
-  /// Empty, after one warning, in a process that may not load BPF programs.
+  /// Empty, after one warning, if the kernel refuses the program. Forwarding works without it.
   static std::optional<ShareFilter> load_filter();
 
   /// Replaces the socket's filter, which may be that of an earlier process, and starts enforcing.

@@ -47,7 +47,7 @@ def run_test(is_control):
                 if receive_frames(receiver, len(frames)) != frames:
                     print(f"BUG: {program} lost frames of batch {index} with {uplink_type}")
                     return 1
-    if "without CAP_BPF" in fleet.read_log("h2"):
+    if "needs CAP_BPF" in fleet.read_log("h2"):
         print("BUG: the service's capabilities do not suffice for the socket filter")
         return 1
     print("OK: every frame arrived")
