@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <fstream>
 #include <optional>
-#include <ranges>
 #include <tuple>
 
 #include "common/address.h"
@@ -99,7 +98,7 @@ std::string explain_missing_identity(const PortEvidence& port, const InterfaceBy
       continue;
     }
     const std::string vm = "the VM with address " + common::format_mac(mac);
-    if (std::ranges::count(mac_by_ifindex | std::views::values, mac) != 0) {
+    if (std::ranges::count(mac_by_ifindex, mac, &std::pair<const int, uint64_t>::second) != 0) {
       return vm + " has another port";
     }
     const std::string port_address = common::format_mac(get_port_address(mac));
