@@ -74,7 +74,7 @@ void FenceHandler::answer_requests() {
       fence_earlier_epochs(*peer, request);
     } else {
       const protocol::PathSet active_paths = repair_receiver_.abandon_silent_gaps(
-          *peer, request.worker, protocol::parse_payload<paths::FenceRequest>(request).paths());
+          *peer, request.worker, protocol::parse_payload<paths::FenceRequest>(request));
       fenced_frames_.on_fence_request(*peer, request);
       fence_paths(*peer, request, active_paths);
     }

@@ -270,6 +270,13 @@ void Peer::send_request(const wire::ControlMessage& request) {
         repair_sender_->get_next_number(protocol::make_path_id(message.format, message.lane)));
     protocol::set_payload(message, marker);
   }
+  if (message.type == protocol::kPathFenceRequest && repair_sender_ != nullptr) {
+    auto fence = protocol::parse_payload<paths::FenceRequest>(message);
+    fence.set_stream_id(repair_sender_->get_stream_id());
+    fence.set_repeatable_paths(fence.paths() &
+                               ~resend_log_.get_unrepeatable_paths(lanes_, backlog_));
+    protocol::set_payload(message, fence);
+  }
   if (message.type == protocol::kPathFenceRequest || message.type == protocol::kEpochFenceRequest) {
     unleased_gate_.on_fence_request(context_.now);
   }

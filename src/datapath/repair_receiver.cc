@@ -13,6 +13,8 @@ using wire::kNoStreamId;
 
 constexpr size_t kMaxHeldBytes = size_t{16} << 20;
 constexpr Duration kMinGapTimeout = 500ms;
+/// A sender fences a dead path within kMinGapTimeout or this many round trips.
+constexpr int kFenceRoundTripCount = 10;
 /// From this round trip on, a further loss in a gap could time out if its request had to follow the
 /// answer for the first. The losses within kFurtherRequestDelay share one request.
 constexpr Duration kMinDistantRoundTrip = 100ms;
@@ -323,17 +325,18 @@ void RepairReceiver::abandon_gaps(std::optional<wire::Ipv4Address> source,
 }
 
 protocol::PathSet RepairReceiver::abandon_silent_gaps(Peer& peer, uint8_t worker_index,
-                                                      protocol::PathSet paths) {
+                                                      const paths::FenceRequest& fence) {
   protocol::PathSet active_paths = 0;
   for (auto& [key, open] : gaps_) {
     if (key.source != peer.get_address() || key.get_worker_index() != worker_index ||
-        !protocol::has_path(paths, key.get_path())) {
+        !protocol::has_path(fence.paths(), key.get_path())) {
       continue;
     }
-    if (context_.now - open.last_arrival > protocol::kPathTimeout / 2) {
-      open.gap.skip_all();
-    } else {
+    if (context_.now - open.last_arrival <= protocol::kPathTimeout / 2) {
       active_paths |= protocol::to_path_set(key.get_path());
+    } else if (!protocol::has_path(fence.repeatable_paths(), key.get_path()) ||
+               fence.stream_id() != open.gap.get_stream_id() || open.gap.has_overtaken_packets()) {
+      open.gap.skip_all();
     }
   }
   release_packets();
@@ -388,11 +391,17 @@ void RepairReceiver::deliver_packets(const PathKey& key, std::span<const Gap::Pa
   context_.is_overtaken = false;
 }
 
-Time RepairReceiver::get_expiry(Peer& peer, const PathKey& key, const Gap& gap) {
-  const Duration round_trip = get_worker(peer, key).round_trip;
-  const Duration timeout = get_gap_timeout(round_trip);
+Time RepairReceiver::get_expiry(Peer& peer, const PathKey& key, const OpenGap& open) {
+  const protocol::InboundWorker& worker = get_worker(peer, key);
+  const Duration round_trip = worker.round_trip;
+  Duration timeout = get_gap_timeout(round_trip);
+  // The sender is about to fence a path that has died, and then repeats the missing frames too.
+  if (std::ranges::max(worker.last_heard) > open.last_arrival + protocol::kPathTimeout) {
+    timeout = std::max(timeout, std::min(kFenceRoundTripCount * round_trip,
+                                         protocol::kMaxPacketLifetime - round_trip));
+  }
   // After a pause, an answer may be in the uplink's backlog, and further frames not yet requested.
-  return std::max(gap.get_oldest_time() + timeout,
+  return std::max(open.gap.get_oldest_time() + timeout,
                   resumed_at_ + std::min(kBacklogReadTime + round_trip, timeout));
 }
 
@@ -405,7 +414,7 @@ void RepairReceiver::run_timers() {
   for (auto& [key, open] : gaps_) {
     Peer* peer = tables_.find_peer(key.source);
     if (peer == nullptr || (now >= open.request_at && open.gap.has_held_packets() &&
-                            now >= get_expiry(*peer, key, open.gap))) {
+                            now >= get_expiry(*peer, key, open))) {
       open.gap.skip_all();
     }
   }
@@ -427,7 +436,7 @@ void RepairReceiver::send_requests(Peer& peer, const PathKey& key, OpenGap& open
                      attempt);
     open.request_at = std::min(
         context_.now + peer.get_session().get_round_trip().get_timeout(attempt / 4, context_.now),
-        get_expiry(peer, key, gap));
+        get_expiry(peer, key, open));
   }
   if (context_.now >= open.further_request_at) {
     open.further_request_at = protocol::kNever;

@@ -49,9 +49,11 @@ class RepairReceiver final : public MessageHandler {
   /// before anything that requires the uplink's backlog to be delivered.
   void abandon_gaps(std::optional<wire::Ipv4Address> source,
                     wire::FormatSet formats = wire::kAllFormats);
-  /// The same for those of the `paths` of a peer's worker on which nothing has just arrived.
-  /// Returns the others that have a gap. They work, and must not be fenced while they hold packets.
-  protocol::PathSet abandon_silent_gaps(Peer& peer, uint8_t worker_index, protocol::PathSet paths);
+  /// The same for the paths of `fence` on which nothing has just arrived. Their frames are left to
+  /// the fence instead if the sender will repeat them, behind the missing ones. Returns the other
+  /// paths that have a gap. They work, and must not be fenced while they hold packets.
+  protocol::PathSet abandon_silent_gaps(Peer& peer, uint8_t worker_index,
+                                        const paths::FenceRequest& fence);
   protocol::Time get_deadline() const { return deadline_; }
 
   void save(state::Engine& saved) const;
@@ -114,7 +116,7 @@ class RepairReceiver final : public MessageHandler {
   void on_end_message(const PathKey& key, const paths::Retransmission& end);
 
   /// When a gap that holds packets is skipped.
-  protocol::Time get_expiry(Peer& peer, const PathKey& key, const Gap& gap);
+  protocol::Time get_expiry(Peer& peer, const PathKey& key, const OpenGap& open);
   void release_packets();
   void deliver_packets(const PathKey& key, std::span<const Gap::Packet> packets);
   void send_requests(Peer& peer, const PathKey& key, OpenGap& open);

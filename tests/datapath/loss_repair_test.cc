@@ -108,6 +108,22 @@ TEST_F(LossRepairTest, FenceAfterAnOvertakenRepairRepeatsNoFrame) {
   }
 }
 
+TEST_F(LossRepairTest, PathThatDiesWithAnOpenGapLosesNoFrame) {
+  for (const Duration delay : {2ms, 80ms}) {
+    forward_link.filter = nullptr;
+    forward_link.delays = return_link.delays = {delay, delay};
+    send_stream(8s, 10ms);
+    const uint64_t fence_count = fleet.get_counter(0, Counter::kFences);
+    send_dropped_frame();
+    send_frame();
+    const uint16_t port = find_tenant_frames(kGeneve).back().source_port;
+    forward_link.filter = [port](const Datagram& datagram) { return datagram.source_port != port; };
+    send_stream(2s, 10ms);
+    expect_all_delivered();
+    EXPECT_GT(fleet.get_counter(0, Counter::kFences), fence_count);
+  }
+}
+
 TEST_F(LossRepairTest, TurningItOffWhileAGapIsOpenKeepsTheOrder) {
   for (const bool is_frame_held : {true, false}) {
     set_loss_repair(true);
