@@ -16,7 +16,8 @@ SECOND_ADDRESS = "192.0.2.102"
 
 def check_source_address(fleet, is_control):
     host, peer = fleet.create_hosts(2)
-    host.create_network(100)
+    # A learned forwarding entry would show the address too.
+    host.create_network(100, "nolearning")
     local_option = f"local {peer.address}" if is_control else ""
     peer.run_shell("ip link add br100 up type bridge; ip link add vxlan100 mtu 1500 master br100 "
                    f"up type vxlan id 100 dstport 4789 {local_option}")
