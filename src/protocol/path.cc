@@ -361,9 +361,8 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
       (get_format(id_) == wire::kOldFormat && session.is_handed_back())) {
     return kNever;
   }
-  const Time retry_at = fence_time_ + RoundTripEstimator::kMinTimeout * (1 << refusal_count_);
   if (has_lost_frames_) {
-    return retry_at;
+    return fence_time_;
   }
   // What a fence discards has therefore taken kPathTimeout longer than the request.
   // Without a better path, a slow one is given the time to answer, but not the copies' lifetime.
@@ -372,7 +371,8 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
       (demand.has_replacement ? Duration{} : std::min(2 * round_trip_, kSilenceDuration));
   const Time harmless_at =
       is_repeatable_ ? kDistantPast : std::min(get_loss_time(), last_sent_ + kSilenceDuration);
-  return std::max({last_sent_ + timeout, harmless_at, retry_at});
+  return std::max({last_sent_ + timeout, harmless_at,
+                   fence_time_ + RoundTripEstimator::kMinTimeout * (1 << refusal_count_)});
 }
 
 void Path::on_fence_requested(Time now) {
@@ -387,7 +387,10 @@ void Path::on_fence_refused(Time now) {
     fence_ = Fence::kNone;
     fence_time_ = now;
     // A marker that was still in flight explains one refusal. After two, the frames have arrived.
-    has_lost_frames_ &= refusal_count_ < 2;
+    if (has_lost_frames_ && refusal_count_ >= 2) {
+      has_lost_frames_ = false;
+      recheck_at_ = now + kRecheckInterval;
+    }
   }
 }
 

@@ -26,9 +26,9 @@ add_simulation_test(filters --count 400 --faults stage,filter,busy-filter,delay,
 add_simulation_test(paths --count 400
   --faults stage,black-hole,slow-port,mtu,delay,worker-change,handover)
 # A peer's pause marks a path as slow, and that path is then filtered.
-add_simulation_test(slow_path_fence --seed 95591)
+add_simulation_test(slow_path_fence --count 100 --faults pause,filter,stage)
 # Late replies start a congestion backoff, during which a partition ends.
-add_simulation_test(stale_congestion --seed 300453 --faults partition,pause,stage)
+add_simulation_test(stale_congestion --count 100 --faults partition,pause,stage)
 # A restarted sender learns of a finished move from the old host, which has nothing to pull.
 add_simulation_test(informed_old_host --seed 704203 --faults
   move,partition,controller-loss,controller-lag,pause,handover,power-loss,kill,delay,adopt,unmanage)
@@ -39,15 +39,17 @@ add_simulation_test(adopted_hosts --count 300 --share-kernel-port
 # A filtered path has frames without copies, which are older than a packet's lifetime.
 add_simulation_test(old_frames_without_copies --seed 7116177)
 # A peer resumes from a pause while another is slow, and an outage then drops a frame for it.
-add_simulation_test(pause_beside_slow_peer --seed 7137978)
+add_simulation_test(pause_beside_slow_peer --count 100 --faults pause,delay,partition)
 add_simulation_test(outages --count 100 --check-resend --faults stage,black-hole)
 # A sender continues its sequence numbers, because the replies of a restarted receiver are late.
-add_simulation_test(numbers_after_worker_change --seed 8203284 --loss-repair 2)
+add_simulation_test(numbers_after_worker_change --count 100 --loss-repair 2
+  --faults worker-change,delay)
 # A fence follows frames whose copies the sender gave up after its receiver's reboot.
-add_simulation_test(fence_after_reboot --seed 12309466)
-add_simulation_test(gap_after_expired_copies --seed 386 --check-resend
+add_simulation_test(fence_after_reboot --count 100 --faults power-loss,black-hole)
+add_simulation_test(gap_after_expired_copies --count 100 --check-resend
   --faults stage,partition,black-hole)
-add_simulation_test(replayed_reply_after_handover --seed 12219968 --loss-repair 2)
+add_simulation_test(replayed_reply_after_handover --count 100 --loss-repair 2
+  --faults replay,handover)
 add_simulation_test(large_frame_beside_filter --seed 15045862)
 # Late markers of two earlier processes arrive while their successor sends numbered frames.
 add_simulation_test(late_streams --seed 89 --loss-repair 2 --faults worker-change,mtu)
