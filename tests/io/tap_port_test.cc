@@ -179,7 +179,8 @@ class StackIsolationTest : public ::testing::Test {
     port_->start(poller_, {});
   }
 
-  void expect_isolation(const std::string& interface) {
+  void expect_isolation(const std::string& interface,
+                        const std::string& host_counter = "IpInReceives") {
     const NetworkNamespace guest;
     host_.run_shell(fmt::format("ip link add link {} name eth0 netns {} type macvlan", interface,
                                 guest.get_path()));
@@ -211,8 +212,8 @@ class StackIsolationTest : public ::testing::Test {
         sleep 0.01
       done
       false)sh");
-    host_.run_shell(prelude + R"sh(
-      test "$(get IpInReceives) $(get Udp6IgnoredMulti)" = "0 0"
+    host_.run_shell(prelude + "counter=" + host_counter + R"sh(
+      test "$(get $counter) $(get Udp6IgnoredMulti)" = "0 0"
       test -z "$(ip -4 neighbor)")sh");
     guest.run_shell("ip link delete eth0");
     host_.enter();
@@ -224,6 +225,15 @@ class StackIsolationTest : public ::testing::Test {
 };
 
 TEST_F(StackIsolationTest, FramesReachTheGuestAndNotTheHost) { expect_isolation("port"); }
+
+// Its rule follows the count of received packets, and precedes that of delivered ones.
+TEST_F(StackIsolationTest, CoversARelayWithoutNamingIt) {
+  port_->stop();
+  port_ = io::create_tap_port("ovr123456789012");
+  port_->start(poller_, {});
+  host_.run_shell("nft list ruleset | awk '/ovr123456789012/ { exit 1 }'");
+  expect_isolation("ovr123456789012", "IpInDelivers");
+}
 
 TEST_F(StackIsolationTest, LastsThroughAHandoverAndAFirewallReload) {
   auto successor = io::import_tap_port(port_->export_device());
