@@ -201,7 +201,7 @@ std::vector<api::Blocker> find_relay_blockers(const FleetState& state, const Pre
         fmt::format("may still send to an earlier host of vm '{}', which relays; {}", vm,
                     presence.contains(get_agent_key(host))
                         ? "its forwarding entries are not current yet"
-                        : "run 'overlay-adopt sync' there")));
+                        : "run 'overlay-adopt sync' there, or repeat 'vm move' with --force")));
   }
   return blockers;
 }

@@ -417,6 +417,9 @@ class ChangePlanner {
     if (get_final_location(vm) == destination.address() && !(is_cold && is_moving)) {
       if (is_moving) {
         continue_move(current, vm);
+      } else if (forces_moves_ && kind != MoveKind::kListed) {
+        // The operator acknowledges for the hosts that cannot.
+        protocol::advance_relay(vm, {.is_acknowledged = true});
       }
       return;
     }

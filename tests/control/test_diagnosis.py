@@ -125,6 +125,18 @@ def test_trace_reaches_a_host_on_another_replica(cluster):
     assert "'v9': not in the inventory" in cluster.run_ctl("trace", "v2", "v9", status=2)
 
 
+def test_trace_from_an_unmanaged_host_gives_what_the_controller_knows(cluster):
+    cluster.run_ctl("host", "add", "kernel", "--address", "192.0.2.99", "--unmanaged")
+    cluster.run_ctl("network", "add", "shop", "--vni", 9, "--default", "deny", "--rule",
+                    "allow:1:2")
+    for tag, host in ((1, "kernel"), (2, "h2"), (3, "h3"), (4, "kernel")):
+        cluster.run_ctl("vm", "add", f"tag{tag}", "--network", "shop", "--host", host,
+                        "--mac", f"02:00:00:00:01:0{tag}", "--tags", tag)
+    traces = [cluster.read_json("trace", "tag1", f"tag{tag}") for tag in (2, 3, 4)]
+    assert [(trace["verdict"], trace["is_allowed_by_policy"]) for trace in traces] == [
+        ("source_host_unmanaged", True), ("drop_policy", False), ("source_host_unmanaged", True)]
+
+
 def test_trace_reports_denied_replies(cluster):
     cluster.hosts["h2"].answer_command = lambda command: host_api_pb2.CommandResult(
         trace={"is_allowed_by_policy": True})

@@ -116,7 +116,11 @@ class Lab:
         deadline_s = time.monotonic() + AGENT_TIMEOUT_S
         revision = None
         while names:
-            status = json.loads(await self.control_plane.check_overlayctl("status", "--json"))
+            # The operator's namespace may be on another machine.
+            result = await run_command(
+                [self.environment.get_program("overlayctl", "current"), "status", "--json"],
+                min(names), self.control_plane.operator_environment)
+            status = json.loads(result.require_success())
             revision = revision or int(status["revision"])
             names = {host["name"] for host in status["hosts"]
                      if host["name"] in names and not host["is_managed"] and not (
