@@ -27,7 +27,7 @@ table is a file in [bugs/](bugs) and, with few exceptions, a script in `tests/re
 | 20 | With 15 tags, 1,500 bytes do not fit an underlay of 1,600 | Arithmetic. The frame gets its signal | |
 | 21 | An adoption loses frames before Linux 6.6 or if both its processes are killed, and can hold them for 2.4 s | Fixed from Linux 5.16, and while `overlayd` runs. The hold is open | `k26-clsact-adoption-loss`, `killed-commands-without-daemon`, `adoption-behind-filter-holds-frames` |
 | 22 | A move loses a `tap` port's downtime, and some frames of an adopted VM. A dead old host stalls it | See below. A slow host cannot be told from a dead one before a timeout | `k3-tap-move-downtime` |
-| 23 | An unmanaged host before its next `sync`, or a sender that missed a forced move, loses frames | Fixed, except for the broadcasts of a `nolearning` host that runs no `sync` for 6 s, across a restart, and beside 0.3.0 | `k8-unmanaged-sender-move-loss`, `k1-forced-move-missed`, `late-sync-loses-broadcasts`, `relay-ends-at-restart` |
+| 23 | An unmanaged host before its next `sync`, or a sender that missed a forced move, loses frames | Fixed, see [the agent](agent.md) | `k8-unmanaged-sender-move-loss`, `k1-forced-move-missed`, `late-sync-loses-broadcasts`, `relay-ends-at-restart` |
 | 24 | Waiting frames are dropped after 6 s or 16 MiB, or after 1 s in an uplink. A fast flow's frames are not sent again | Memory is finite. The stopped link and the fast flow are fixed. ARP toward an unmanaged host is open on the UDP uplink. Release 0.2.0 cannot fence a path | `k26-stopped-link-loss`, `k26-dead-path-above-copy-limit`, `unmanaged-peer-outage-loses-frames` |
 | 25 | An overloaded worker drops every tenant's packets, and epochs and stacked faults delay frames | Partly fixed | `k14-uplink-overflow-drops-other-tenant`, `arrival-epoch-delays-other-worker`, `stacked-faults-delay-frames` |
 | 26 | Exempt hosts keep VXLAN, and their frames have no tags | The purpose of an exemption. Receivers use the inventory's tags | `k18-previous-release-sender-tags` |

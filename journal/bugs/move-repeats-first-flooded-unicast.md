@@ -13,7 +13,14 @@ between the two. Both hosts get the same bytes in both runs: VXLAN has no flag f
 because a replacement takes no pause and the two paths' delays are unknown. The first run needs one delivery and the second two, so the hosts can only choose between a loss
 and a repeat. An entry for the VM on the unmanaged host, which `sync` writes, prevents the flood.
 
-**Not tried:** A reviewer found that this proves no fix impossible only for a host that runs no `sync`. `sync` could announce its entry change, or mark floods
-by giving the flood-list entries a port or VNI of their own.
+**With [the agent](../agent.md):** A host whose agent runs does not flood, because the agent restores a moving VM's entry as soon as it is deleted
+(`agent-restores-moving-entry.py`). Two different frames that both come both ways now count as evidence of a flood, so a burst is no longer repeated. The script still fails:
+it deletes the entry after a single `sync`, and sends one frame. The same holds now while an old host relays, where [the pairing that lost an identical frame](relay-drops-one-of-two-identical.md) is gone.
+
+**Considered, and not built:**
+
+- A further flood destination with its own port or VNI, as a marker for the new host. It would double the host's broadcasts to that host, for good after a single `sync`. Release 0.4.0
+  counts the markers as malformed, and `take-over` refuses such an entry.
+- An announcement before the entry changes. It needs each unmanaged host's state in the tables, and a round trip through the controller before every change.
 
 **Test:** `tests/regression/adoption/move-repeats-first-flooded-unicast.py`, an expected failure.
