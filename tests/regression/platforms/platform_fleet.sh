@@ -5,7 +5,8 @@
 [ "$1" = --isolated ] || exec unshare --net --mount --pid --fork --kill-child --mount-proc bash "$0" --isolated
 PATH=$(realpath "${OVERLAY_BIN_DIRECTORY:-build/bin}"):$PATH
 work_directory=$(mktemp -d) || exit 2
-trap 'rm -rf "$work_directory"' EXIT
+# A daemon may create a file meanwhile, which must not change the script's exit status.
+trap 'rm -rf "$work_directory" || rm -rf "$work_directory" || true' EXIT
 set -E
 trap 'echo "setup failed at line $LINENO: $BASH_COMMAND"; exit 2' ERR
 cd "$work_directory"
