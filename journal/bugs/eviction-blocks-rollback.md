@@ -1,6 +1,6 @@
 # After a snapshot restore, an eviction makes `rollback` wait for the other absent hosts
 
-Status: open. Severity 3. The cost of [eviction-releases-withdrawn-step](eviction-releases-withdrawn-step.md), found by an independent model tester of that fix.
+Status: fixed. Severity 3. The cost of [eviction-releases-withdrawn-step](eviction-releases-withdrawn-step.md), found by an independent model tester of that fix.
 
 **Trigger:** During the wait after a snapshot restore, a step is held, two hosts are absent, and one of them is evicted.
 
@@ -10,4 +10,6 @@ Status: open. Severity 3. The cost of [eviction-releases-withdrawn-step](evictio
 
 **Why the fix stays:** Without it a host takes a withdrawn step. Discarding the targets without a readback is untried.
 
-**Test:** `tests/regression/control/eviction-blocks-rollback.py`, an expected failure.
+**Test:** `tests/regression/control/eviction-blocks-rollback.py`.
+
+**In 0.5.0:** the eviction discards the targets without a readback.

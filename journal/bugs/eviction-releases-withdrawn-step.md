@@ -15,3 +15,5 @@ Status: fixed. Severity 2. Predicted by an independent model tester of the contr
 **Remaining gap:** while some host is above its target, the targets are kept, so that the eviction does not cancel a rollback.
 
 **Test:** `tests/control/test_lost_changes.py`.
+
+**In 0.5.0:** the eviction lowers only the held targets and pauses the rollout, without a readback. So it needs no exception for a rollback, and the gap is closed. The test is `test_eviction_during_a_rollback_keeps_it_and_releases_no_step_up`.

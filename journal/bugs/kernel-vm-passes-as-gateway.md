@@ -1,6 +1,6 @@
 # A new VM on a kernel host passes as that host's gateway at a receiver that has missed it
 
-Status: open. Severity 1. The rest of [K18](k18-previous-release-sender-tags.md), found while fixing it.
+Status: fixed. Severity 1. The rest of [K18](k18-previous-release-sender-tags.md), found while fixing it.
 
 **Observed:** 20 of 20 frames of a denied VM arrive at a receiver that is cut off from the controllers, if its witnesses are cut off too.
 With a current witness, none arrives.
@@ -14,4 +14,6 @@ No change was attempted in code.
 
 **Review:** An independent model reviewer accepted this argument. [A case with current witnesses](kernel-vm-takes-gateway-address.md) is fixed.
 
-**Test:** `tests/regression/devices/kernel-vm-passes-as-gateway.py`, an expected failure.
+**Test:** `tests/regression/devices/kernel-vm-passes-as-gateway.py`.
+
+**In 0.5.0:** the argument above ranks P6 over P2. A controller must now confirm the receiver's tables before a new address passes. See [unconfirmed-state.md](../unconfirmed-state.md), which also says what remains.

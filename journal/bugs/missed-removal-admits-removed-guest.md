@@ -1,6 +1,6 @@
 # A host that missed a VM's removal admits its guest to the next VM of that name
 
-Status: open. Severity 1. The rest of [reused-name-admits-removed-guest](reused-name-admits-removed-guest.md), found by the developer of that fix.
+Status: fixed. Severity 1. The rest of [reused-name-admits-removed-guest](reused-name-admits-removed-guest.md), found by the developer of that fix.
 
 **How it shows:** `vm remove` and `vm add`, with the same name and network and another `mac`, run while `overlayd` is down. The removed VM's guest is then
 admitted to the new VM's port. By the code, the same holds if both changes reach a running host in one update, or if the host never identified that guest.
@@ -9,4 +9,6 @@ admitted to the new VM's port. By the code, the same holds if both changes reach
 
 **Not tried:** the revision of each VM's creation, in the store, the tables and the guest's record entry.
 
-**Test:** `tests/regression/devices/missed-removal-admits-removed-guest.py`, an expected failure.
+**Test:** `tests/regression/devices/missed-removal-admits-removed-guest.py`.
+
+**In 0.5.0:** a VM has an ID. See [vm-identity.md](../vm-identity.md).

@@ -1,6 +1,6 @@
 # A host that misses a VM's removal takes the next VM with its address for a rename
 
-Status: open. Severity 2. Found by a developer, as the rest of [reattached-nic-refused](reattached-nic-refused.md).
+Status: fixed. Severity 2. Found by a developer, as the rest of [reattached-nic-refused](reattached-nic-refused.md).
 
 **How it shows:** a VM is removed and another gets its MAC address while `overlayd` is down. The new vhost-user guest is refused until the first one exits, and the host's error says so.
 
@@ -8,4 +8,6 @@ Status: open. Severity 2. Found by a developer, as the rest of [reattached-nic-r
 
 **Not tried:** an identifier for each VM in the store and the tables.
 
-**Test:** `tests/regression/devices/reattached-nic-looks-renamed.py`, an expected failure.
+**Test:** `tests/regression/devices/reattached-nic-looks-renamed.py`.
+
+**In 0.5.0:** a VM has an ID. See [vm-identity.md](../vm-identity.md).

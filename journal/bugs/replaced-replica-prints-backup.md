@@ -14,3 +14,5 @@ If the store lacks that ID, the file may be from another fleet, and only that re
 **Remaining gap:** the time until a replica with a later position starts, and a backup that has no history ID.
 
 **Tests:** `tests/regression/control/replaced-replica-prints-backup.py`, and `tests/control/test_lost_changes.py`.
+
+**In 0.5.0:** the gap is closed, because every replica that starts waits for the hosts ([unconfirmed-state.md](../unconfirmed-state.md)). The test is `test_replicas_without_a_saved_position_do_not_export_a_copied_store`.

@@ -18,3 +18,5 @@ The first version showed the renewed epoch as confirmed in `status`, although th
 **Cost:** each host saves its state once more for a pause, and the fleet's epoch rises without an `assign` event.
 
 **Test:** `tests/regression/control/restore-resumes-paused-rollout.py`, and `tests/control/test_recovery.py`.
+
+**In 0.5.0:** the gap is closed by the wait after every start ([unconfirmed-state.md](../unconfirmed-state.md)). The test is `test_host_that_missed_a_lost_pause_takes_no_step_of_a_copied_store`.

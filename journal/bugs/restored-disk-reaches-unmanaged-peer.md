@@ -1,6 +1,6 @@
 # A host on a restored disk reaches unmanaged, 0.3.0 or equally outdated peers from its old tables
 
-Status: partly fixed. Severity 1. The rest of [K9](k9-restored-disk-reused-vni.md), found by a model tester who read its fix.
+Status: fixed. Severity 1. The rest of [K9](k9-restored-disk-reused-vni.md), found by a model tester who read its fix.
 
 **Observed:** after outdated witnesses had confirmed its tables, a host sent an unmanaged peer frames of a removed network whose VNI had been reused. The last
 left 525 to 546 ms after a current witness was in reach.
@@ -34,4 +34,6 @@ A removed VM's address on the unmanaged host would leak in the same way.
 
 **Tests:** `restored-disk-forwards-after-objection.py` in `tests/regression/record`, and `tests/datapath/witness_watch_test.cc`.
 `restored-file-reaches-unmanaged-peer.py` and `tests/daemon/test_reboot.py` restore files.
-`restored-disk-reaches-unmanaged-peer.py` restores the inodes too, and is the expected failure of the rest.
+`restored-disk-reaches-unmanaged-peer.py` restores the inodes too.
+
+**In 0.5.0:** every rebooted host with an unmanaged peer waits for a controller, which is the attempt above. P2 outranks P6. The birth time is deleted. See [unconfirmed-state.md](../unconfirmed-state.md).

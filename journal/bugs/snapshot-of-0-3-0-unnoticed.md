@@ -16,3 +16,5 @@ from the snapshot, and `export` runs before the hosts reach it.
 managed host has rejoined or is evicted.
 
 **Test:** `tests/regression/control/snapshot-of-0-3-0-unnoticed.py`.
+
+**In 0.5.0:** the index offset is deleted, and every start waits ([unconfirmed-state.md](../unconfirmed-state.md)).

@@ -9,7 +9,7 @@ configure_file(dashboard/assets.h.in
 add_executable(overlay-controller
   command_broker.cc dashboard.cc edit_batch.cc exempt_hosts.cc fleet_state.cc
   health_monitor.cc history.cc host_admission.cc host_directory.cc host_sessions.cc host_stream.cc
-  http_server.cc restore.cc restore_detector.cc
+  http_server.cc restore.cc rejoin_wait.cc saved_position.cc stale_export.cc
   inventory_driver.cc loss_repair_hosts.cc main.cc memory_budget.cc metrics.cc move_admission.cc mtu_check.cc
   operator_commands.cc operator_service.cc options.cc path_check.cc path_evidence.cc path_gate.cc
   path_prober.cc preflight.cc presence.cc recovery_evidence.cc relay_driver.cc replica.cc

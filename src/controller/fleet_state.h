@@ -30,8 +30,10 @@ inline bool is_rollout_command(const schema::StateChange& change) {
          change.inventory().revision() == 0;
 }
 
-/// The stages that operators have requested since a snapshot was restored. A lost command may have
-/// withdrawn any higher target of the snapshot.
+class RejoinWait;
+
+/// The stages that operators have requested since a RejoinWait began. A lost command may have
+/// withdrawn any higher target of the store.
 class RequestedStages {
  public:
   void add_requests(const schema::StateChange& change);
@@ -104,6 +106,8 @@ struct Decision {
   bool may_advance = true;
   /// If not null, no host steps up beyond its stage in it, or in a request of this decision.
   const RequestedStages* stage_limits = nullptr;
+  /// Not null if `stage_limits` is not.
+  const RejoinWait* rejoin_wait = nullptr;
   /// Callers write the inventory, the processes and the requests. finish() writes the rest.
   schema::StateChange change;
   std::string actor = "controller";

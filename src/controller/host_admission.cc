@@ -133,7 +133,7 @@ grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
     return {is_uncertain ? grpc::UNAVAILABLE : grpc::FAILED_PRECONDITION, error.what()};
   }
   if (decision.stage_limits != nullptr) {
-    // An absent host is assigned its next stage at once, so a snapshot can hold that step.
+    // An absent host is assigned its next stage at once, so a backup can hold that step.
     decision.rollout.edit().withdraw_step(
         hello.host_name(), std::max(hello.saved_assignment().stage(),
                                     decision.stage_limits->get_stage(hello.host_name())));

@@ -286,11 +286,31 @@ void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& d
   } else if (can_send_tables) {
     send_queued_updates(state);
   }
+  if (can_send_tables) {
+    answer_table_queries();
+  }
   sender_.flush_messages();
   if (can_send_tables) {
     queued_revision_ = revision;
     published_revision_ = queue_.get_complete_revision().value_or(revision);
   }
+}
+
+void HostSessions::answer_table_queries() {
+  std::erase_if(table_queries_, [&](const auto& query) {
+    const auto entry = sessions_.find(query.first);
+    if (entry == sessions_.end()) {
+      return true;
+    }
+    const Session& session = entry->second;
+    if (session.sent_revision == 0 || is_queued(session.stream->get_hello().address())) {
+      return false;
+    }
+    schema::ControllerMessage message;
+    message.set_answered_table_query(query.second);
+    sender_.queue_message(session.stream, std::move(message));
+    return true;
+  });
 }
 
 void HostSessions::select_revision_holders() {

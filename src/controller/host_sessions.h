@@ -42,6 +42,14 @@ class HostSessions {
   /// The latest report of each host that has an agent here.
   std::vector<Acknowledgement> list_acknowledgements() const;
 
+  /// By host name. The state must have been read from etcd after they arrived. send_updates()
+  /// answers each once its host has been sent that state.
+  void add_table_queries(const std::map<std::string, uint64_t>& queries) {
+    for (const auto& [name, nonce] : queries) {
+      table_queries_[name] = nonce;
+    }
+  }
+
   /// Takes `dirty_keys`, and starts to bring every host up to `state`, which must be committed.
   void send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys);
   /// True while send_updates() has further work even without dirty keys.
@@ -93,6 +101,7 @@ class HostSessions {
     return queue_.get_dirty_keys().affected_hosts.contains(address);
   }
   void clear_queues();
+  void answer_table_queries();
   void update_host(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
                    uint32_t address);
   void send_update(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
@@ -123,6 +132,7 @@ class HostSessions {
   /// Kept for one revision, so that hosts that join one after another share its cache.
   std::optional<inventory::TableEncoder> encoder_;
   uint64_t encoder_revision_ = 0;
+  std::map<std::string, uint64_t> table_queries_;
   std::set<size_t> dirty_shards_;
   std::vector<std::string> departed_hosts_;
 };

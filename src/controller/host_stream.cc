@@ -135,6 +135,8 @@ void HostStream::OnReadDone(bool is_ok) {
     }
     has_hello_ = true;
     listener_.on_hello(self_);
+  } else if (incoming_.has_table_query() && !is_agent(hello_)) {
+    listener_.on_table_query(hello_.host_name(), incoming_.table_query());
   } else if (incoming_.has_result() && !is_agent(hello_)) {
     listener_.on_command_result(hello_.host_name(), std::move(*incoming_.mutable_result()));
   }

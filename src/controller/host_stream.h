@@ -32,6 +32,7 @@ class HostStreamListener {
   virtual void on_hello(std::shared_ptr<HostStream> stream) = 0;
   /// The stream has a new status, or it has closed.
   virtual void on_stream_changed(const std::string& session_key) = 0;
+  virtual void on_table_query(const std::string& host_name, uint64_t nonce) = 0;
   virtual void on_command_result(const std::string& host_name, schema::CommandResult result) = 0;
 };
 

@@ -8,7 +8,9 @@
 #include "controller/move_admission.h"
 #include "controller/mtu_check.h"
 #include "controller/recovery_evidence.h"
+#include "controller/rejoin_wait.h"
 #include "controller/restore.h"
+#include "controller/stale_export.h"
 #include "controller/waves.h"
 #include "inventory/edit.h"
 #include "inventory/validation.h"
@@ -64,6 +66,14 @@ inventory::AddressSet find_edited_hosts(const inventory::Inventory& inventory,
     *rewrite.add_networks() = inventory.find_network(edit.set_omit_tags_to_fit().name())->network;
   } else if (edit.has_set_loss_repair()) {
     *rewrite.add_networks() = inventory.find_network(edit.set_loss_repair().name())->network;
+  } else if (edit.has_set_policy()) {
+    *rewrite.add_networks() = inventory.find_network(edit.set_policy().name())->network;
+  } else if (edit.has_add()) {
+    *rewrite.mutable_hosts() = edit.add().hosts();
+    *rewrite.mutable_networks() = edit.add().networks();
+    for (const schema::VmSpec& spec : edit.add().vms()) {
+      *rewrite.add_vms() = inventory::get_vm(inventory, spec.vm().name());
+    }
   } else if (edit.has_set_managed() || edit.has_set_exempt()) {
     const auto& flag = edit.has_set_managed() ? edit.set_managed() : edit.set_exempt();
     *rewrite.add_hosts() = inventory::get_host(inventory, flag.name()).host;
@@ -148,6 +158,7 @@ class CommandHandler {
         }
         return;
       case api::ChangeRequest::kConfirmStore:
+        return decision_.record_event("confirm-store", "the controllers wait for no absent host");
       case api::ChangeRequest::KIND_NOT_SET:
         break;
     }
@@ -184,23 +195,21 @@ class CommandHandler {
     require_current_inventory();
   }
 
-  /// A host that has not rejoined a restored snapshot may have any VNI that the snapshot lacks.
+  /// A host that has not rejoined may have any VNI that a restored store lacks.
   void check_new_networks(const schema::InventoryChange& change) const {
     for (const schema::Network& network : change.networks()) {
       if (decision_.stage_limits != nullptr &&
           state_.inventory.find_network(network.vni()) == nullptr) {
         inventory::reject_entry(
             "network", network.name(),
-            fmt::format("the store was restored, and an absent host may have another network with "
-                        "VNI {}; the hosts that overlayctl export names must first rejoin or be "
-                        "evicted",
-                        network.vni()),
+            fmt::format("an absent host may have another network with VNI {}: {}", network.vni(),
+                        describe_rejoin_wait(decision_.rejoin_wait->get_awaited_hosts())),
             RequestError::kRetryLater);
       }
     }
   }
 
-  /// The hosts whose step up only a restored snapshot requests.
+  /// The hosts whose step up only the unconfirmed store requests.
   std::vector<std::string> find_held_hosts() const {
     std::vector<std::string> names;
     for (const auto& [name, host] : decision_.rollout->hosts) {
@@ -212,29 +221,38 @@ class CommandHandler {
     return names;
   }
 
-  /// A host that `change` removes may be the only one to know of a lost rollback or pause.
-  void discard_snapshot_targets(const schema::InventoryChange& change) {
-    if (decision_.stage_limits == nullptr || decision_.rollout->is_frozen()) {
+  /// An awaited host that `change` removes may be the only one to know of a lost rollback or pause.
+  /// Steps down stay, because a rollback may be waiting for this very eviction.
+  void discard_held_steps(const schema::InventoryChange& change) {
+    if (decision_.stage_limits == nullptr || change.removed_hosts().empty() ||
+        decision_.rollout->is_frozen() || decision_.rollout->is_finalized) {
       return;
     }
-    // The snapshot's presence keys can still list an absent host.
-    const bool removes_managed_host = std::ranges::any_of(
-        change.removed_hosts(),
-        [&](const std::string& name) { return state_.rollout.hosts.at(name).is_managed; });
-    const bool has_held_waves =
-        state_.plan.state() == schema::WavePlan::STATE_RUNNING &&
-        decision_.stage_limits->get_fleet_stage() < state_.plan.options().target();
-    // The readback would also end a rollback, which may be waiting for this very eviction.
-    const bool is_rolling_back =
-        std::ranges::any_of(decision_.rollout->hosts, [](const auto& entry) {
-          return entry.second.is_managed && entry.second.stage > entry.second.target;
-        });
-    if (removes_managed_host && !is_rolling_back &&
-        (has_held_waves || !find_held_hosts().empty())) {
-      decision_.rollout.edit().start_recovery();
-      record_restore(decision_,
-                     "a removed host may have held a command that the restored store "
-                     "lacks; reading back every host's stage");
+    const std::vector<std::string> awaited_hosts = decision_.rejoin_wait->get_awaited_hosts();
+    if (std::ranges::none_of(change.removed_hosts(), [&](const std::string& name) {
+          return std::ranges::binary_search(awaited_hosts, name);
+        })) {
+      return;
+    }
+    const RequestedStages& limits = *decision_.stage_limits;
+    const std::string cause = "a removed host may have held a command that the store has lost";
+    const std::vector<std::string> names = find_held_hosts();
+    for (const std::string& name : names) {
+      protocol::Rollout& rollout = decision_.rollout.edit();
+      const schema::Stage target = std::max(rollout.hosts.at(name).lowest, limits.get_stage(name));
+      rollout.hosts.at(name).target = target;
+      rollout.withdraw_step(name, target);
+      rollout.fleet_target =
+          std::min(rollout.fleet_target, std::max(target, limits.get_fleet_stage()));
+    }
+    if (!names.empty()) {
+      decision_.record_event(
+          "discard-steps",
+          fmt::format("of {}: {}", inventory::describe_names("host", names), cause));
+    }
+    if (decision_.plan->state() == schema::WavePlan::STATE_RUNNING &&
+        limits.get_fleet_stage() < state_.plan.options().target()) {
+      pause_waves(decision_, cause);
     }
   }
 
@@ -244,10 +262,9 @@ class CommandHandler {
     if (!names.empty()) {
       throw RequestError(
           RequestError::kRetryLater,
-          fmt::format("the store was restored, and the target of {} may have been withdrawn; set "
-                      "it with overlayctl stage, or the hosts that overlayctl export names must "
-                      "first rejoin or be evicted",
-                      inventory::describe_names("host", names)));
+          fmt::format("the target of {} may have been withdrawn; set it with overlayctl stage: {}",
+                      inventory::describe_names("host", names),
+                      describe_rejoin_wait(decision_.rejoin_wait->get_awaited_hosts())));
     }
   }
 
@@ -358,6 +375,9 @@ class CommandHandler {
       set_affected_addresses(find_edited_hosts(state_.inventory, edit), change);
       return set_required_hosts(edit, change);
     }
+    if (edit.replace().has_version() && !is_recovery) {
+      check_export_is_current(state_, edit.replace().version());
+    }
     check_change_memory(state_, change, directory_);
     if (is_recovery) {
       check_recovered_vnis(state_, presence_, change);
@@ -394,7 +414,7 @@ class CommandHandler {
       for (const schema::Host& host : change.hosts()) {
         update_rollout_host(host);
       }
-      discard_snapshot_targets(change);
+      discard_held_steps(change);
       pause_emptied_wave(decision_);
       set_affected_addresses(state_.inventory.find_affected_hosts(change), change);
       set_required_hosts(edit, change);
@@ -567,6 +587,7 @@ ChangeResult decide_request(const api::ChangeRequest& request, const HostDirecto
   Decision scratch(decision.state);
   scratch.actor = decision.actor;
   scratch.stage_limits = decision.stage_limits;
+  scratch.rejoin_wait = decision.rejoin_wait;
   try {
     result =
         CommandHandler(request, directory, request.is_dry_run() ? scratch : decision).run(health);
@@ -578,6 +599,7 @@ ChangeResult decide_request(const api::ChangeRequest& request, const HostDirecto
     schema::RequestRecord& record = *decision.change.add_requests();
     record.set_request_id(request.request_id());
     record.set_is_edit(request.has_edit());
+    record.set_confirms_store(request.has_confirm_store());
     if (request.has_set_stage()) {
       record.set_requested_stage(request.set_stage().stage());
       record.set_is_for_selected_hosts(!request.set_stage().selector().is_all());

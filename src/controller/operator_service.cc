@@ -24,6 +24,9 @@ using inventory::RequestError;
 constexpr auto kMaxWaitTime = 5000ms;
 constexpr auto kWaitPollInterval = 4ms;
 constexpr auto kTelemetryPollInterval = 200ms;
+/// The heartbeats that show a rejoin, or that vouch for the store, take this much longer.
+constexpr auto kConfirmationMargin = 3s;
+constexpr auto kAnswerMargin = 1s;
 constexpr auto kMaxChangeTime = 60s;
 constexpr uint32_t kMaxAuditCount = 100'000;
 constexpr size_t kMaxListedProblemCount = 10;
@@ -120,6 +123,24 @@ void wait_for_rejoins(Replica& replica, const std::function<bool(const FleetStat
   }
 }
 
+/// Spares a request the refusal that would last only until the running hosts have rejoined.
+void wait_for_awaited_hosts(const Replica& replica, const grpc::ServerContext& context) {
+  const Clock::time_point deadline = std::min(replica.get_rejoin_deadline() + kConfirmationMargin,
+                                              get_change_deadline(context) - kAnswerMargin);
+  while (Clock::now() < deadline && !replica.get_awaited_hosts().empty()) {
+    std::this_thread::sleep_for(kWaitPollInterval);
+  }
+}
+
+/// Their steps are held back, although they may have confirmed everything.
+void add_awaited_hosts(const Replica& replica, api::WaitResponse& response) {
+  for (const std::string& name : replica.get_awaited_hosts()) {
+    if (std::ranges::count(response.blockers(), name, &api::Blocker::host) == 0) {
+      *response.add_blockers() = make_blocker(name, "absent", describe_rejoin_wait({name}));
+    }
+  }
+}
+
 /// The gate tests a format before hosts depend on it, but its port can be closed afterwards.
 void require_open_formats(const Replica& replica, api::WaitResponse& response) {
   const PathEvidence evidence = replica.read_path_telemetry();
@@ -160,6 +181,12 @@ grpc::Status OperatorService::MakeChange(grpc::ServerContext* context,
         return state.lost_revision == 0 ||
                have_all_hosts_reported(state, request->edit().replace());
       });
+    }
+    if (const schema::InventoryEdit& edit = request->edit();
+        edit.has_replace() || edit.has_remove_hosts() || !edit.add().networks().empty() ||
+        request->has_start_rollout()) {
+      replica_.synchronize();
+      wait_for_awaited_hosts(replica_, *context);
     }
     *response = replica_.make_change(*request, operator_name, get_change_deadline(*context));
     if (!request->has_edit()) {
@@ -207,6 +234,9 @@ grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::Wait
       }
       if (response->is_done() || !response->failure().empty() || Clock::now() >= deadline ||
           context->IsCancelled()) {
+        if (!response->is_done() && (request->needs_targets() || request->needs_waves())) {
+          add_awaited_hosts(replica_, *response);
+        }
         return;
       }
       std::this_thread::sleep_for(tests_formats ? kTelemetryPollInterval : kWaitPollInterval);
@@ -242,7 +272,12 @@ grpc::Status OperatorService::GetInventory(grpc::ServerContext* context,
       return request->allows_stale() || state.lost_revision != 0 ||
              (replica_.was_store_empty() && state.inventory.get_revision() != 0);
     });
-    const std::vector<std::string> pending_hosts = replica_.get_pending_hosts();
+    // A host that follows the inventory is served as a managed one is.
+    const bool needs_confirmation = !request->allows_stale() && !request->has_held_inventory();
+    if (needs_confirmation) {
+      wait_for_awaited_hosts(replica_, *context);
+    }
+    const std::vector<std::string> awaited_hosts = replica_.get_awaited_hosts();
     // A host may have revealed a restore to another replica meanwhile.
     replica_.synchronize();
     if (replica_.read_state([&](const FleetState& state) {
@@ -258,16 +293,13 @@ grpc::Status OperatorService::GetInventory(grpc::ServerContext* context,
                            "the store was restored and its inventory is older than the hosts' "
                            "tables; overlayctl export --stale prints it");
       }
-      if (!pending_hosts.empty() && !request->allows_stale()) {
-        throw RequestError(
-            RequestError::kRefused,
-            fmt::format(
-                "the store was restored, and {} may hold later changes and must first "
-                "rejoin or be evicted; overlayctl export --stale prints the store's inventory",
-                inventory::describe_names("host", pending_hosts)));
+      if (needs_confirmation && !awaited_hosts.empty()) {
+        throw RequestError(RequestError::kRefused,
+                           describe_rejoin_wait(awaited_hosts) +
+                               "; overlayctl export --stale prints the store's inventory");
       }
       schema::InventorySpec spec = state.inventory.make_spec();
-      if (request->has_held_inventory()) {
+      if (state.lost_revision == 0) {
         const uint64_t revision = state.inventory.get_revision();
         spec.mutable_version()->set_revision(revision);
         spec.mutable_version()->set_history_id(state.histories.find_revision_id(revision));

@@ -59,7 +59,7 @@ Replica::Replica(store::EtcdClient& client, const ReplicaOptions& options)
     : client_(client),
       options_(options),
       log_(client, options.key_prefix),
-      restore_detector_(client, options.key_prefix, options.state_directory),
+      saved_position_(options.state_directory),
       broker_(
           directory_, std::bind_front(&HostSessions::find_stream, &sessions_),
           [this](const store::EphemeralStore::Values& values) {
@@ -133,7 +133,7 @@ void Replica::process_inbox(Inbox& inbox) {
   const bool reads_log =
       (inbox.head_value && !store::ChangeLog::is_head_known(*inbox.head_value, state_.position)) ||
       !inbox.reads.empty() || !std::ranges::all_of(inbox.changes, edits_vm) ||
-      !inbox.candidates.empty() || !is_store_available_ ||
+      !inbox.candidates.empty() || !inbox.table_queries.empty() || !is_store_available_ ||
       Clock::now() - read_time_ >= kPollInterval;
   if (reads_log) {
     read_log();
@@ -149,6 +149,7 @@ void Replica::process_inbox(Inbox& inbox) {
   const bool has_new_confirmation = sessions_.collect_reports(state_, inbox.reporting_hosts);
   admit_candidates(inbox.candidates);
   inbox.candidates.clear();
+  sessions_.add_table_queries(inbox.table_queries);
   update_rejoin_wait();
   for (std::promise<void>& read : std::exchange(inbox.reads, {})) {
     read.set_value();
@@ -170,7 +171,7 @@ void Replica::process_inbox(Inbox& inbox) {
       // These steps take time in proportion to the fleet.
       if (has_rollout_event) {
         sessions_.decide_reports(decision);
-        // A snapshot's rollout may have ended since, so its gates must not undo it.
+        // A backup's rollout may have ended since, so its gates must not undo it.
         if (stage_limits_ && stage_limits_->get_fleet_stage() < state_.plan.options().target()) {
           wave_driver_.reset_timer();
         } else {
@@ -191,7 +192,7 @@ void Replica::process_inbox(Inbox& inbox) {
     path_gate_.update_check(state_, Clock::now());
   }
   sessions_.publish_presence(ephemeral_store_);
-  restore_detector_.save_position(state_);
+  saved_position_.save_position(state_);
 }
 
 void Replica::commit_changes(std::vector<PendingChange>& changes, bool is_state_current) {
@@ -251,8 +252,8 @@ void Replica::admit_candidates(const HostSessions::Streams& candidates) {
 }
 
 void Replica::update_rejoin_wait() {
-  restore_detector_.update_wait(state_, directory_);
-  if (stage_limits_ && get_pending_hosts().empty()) {
+  rejoin_wait_.update_wait(state_, directory_);
+  if (stage_limits_ && !rejoin_wait_.is_waiting()) {
     stage_limits_.reset();
     may_advance_rollout_ = true;
   }
@@ -284,7 +285,6 @@ void Replica::on_store_failure(const std::string& cause) {
     spdlog::warn("the store is unavailable: {}", cause);
   }
   may_advance_rollout_ = needs_new_history_ = true;
-  restore_detector_.on_store_failure();
   health_.reset_absences();
   wave_driver_.reset_timer();
   if (Clock::now() - read_time_ >= kStoreLossTimeout) {
@@ -295,9 +295,6 @@ void Replica::on_store_failure(const std::string& cause) {
 
 bool Replica::read_log() {
   const bool is_first_load = rejoin_deadline_.load() == Clock::time_point();
-  bool is_snapshot_restored = (is_first_load || !is_store_available_) &&
-                              get_pending_hosts().empty() &&
-                              restore_detector_.is_snapshot_restored();
   const store::LogUpdate update = log_.read_after(state_.position);
   needs_new_history_ |= update.is_reset || Clock::now() - read_time_ > kMaxReadInterval;
   const ReplacedState previous_state(state_);
@@ -322,22 +319,18 @@ bool Replica::read_log() {
       dirty_keys_ = {};
     }
   }
-  if (const auto saved =
-          is_first_load ? restore_detector_.find_lost_position(state_) : std::nullopt) {
-    is_snapshot_restored = true;
-    // The recovery reaches every replica. Another fleet's position must not begin one.
-    if (saved->has_common_history(state_)) {
-      lost_state_ = saved;
-    }
+  if (is_first_load) {
+    lost_state_ = saved_position_.find_lost_position(state_);
   }
-  if (is_snapshot_restored) {
-    restore_detector_.start_wait(state_, is_first_load);
-  }
-  // A reload repeats the requests from before the snapshot.
-  if (is_snapshot_restored || (update.is_reset && stage_limits_)) {
+  const uint64_t outage_count = client_.get_outage_count();
+  // A reload repeats the requests from before a wait, which must not end it.
+  const bool starts_wait = std::exchange(outage_count_, outage_count) != outage_count ||
+                           is_first_load || (update.is_reset && stage_limits_);
+  if (starts_wait) {
+    rejoin_wait_.start_wait(state_, is_first_load);
     stage_limits_.emplace();
   }
-  if (update.is_reset || is_first_load || is_snapshot_restored) {
+  if (starts_wait || update.is_reset) {
     was_store_empty_ = state_.inventory.get_revision() == 0;
     rejoin_deadline_ = Clock::now() + kRejoinTimeout;
     is_waiting_for_rejoins_ = true;
@@ -365,6 +358,9 @@ void Replica::apply_change(const schema::StateChange& change, store::LogPosition
     may_advance_rollout_ = is_path_gate_stale_ = true;
     sessions_.on_hosts_changed();
   }
+  if (std::ranges::any_of(change.requests(), &schema::RequestRecord::confirms_store)) {
+    rejoin_wait_.end_wait("an operator has confirmed it");
+  }
   if (stage_limits_ && is_rollout_command(change)) {
     stage_limits_->add_requests(change);
     may_advance_rollout_ = true;
@@ -385,6 +381,7 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
     Decision decision(state_);
     decision.may_advance = !is_waiting_for_rejoins_;
     decision.stage_limits = stage_limits_ ? &*stage_limits_ : nullptr;
+    decision.rejoin_wait = &rejoin_wait_;
     decide(decision);
     if (!decision.finish()) {
       return;
@@ -459,6 +456,7 @@ void Replica::publish_heartbeat(Clock::time_point now) {
   heartbeat.set_count(++heartbeat_count_);
   heartbeat.set_available_memory(read_available_memory());
   heartbeat.set_boot_id(read_boot_id());
+  heartbeat.set_is_store_unconfirmed(rejoin_wait_.is_waiting());
   ephemeral_store_.set_values({{kHeartbeatKey, heartbeat.SerializeAsString()}},
                               store::EphemeralStore::kUrgent);
 }
@@ -547,6 +545,10 @@ void Replica::on_hello(std::shared_ptr<HostStream> stream) {
 
 void Replica::on_stream_changed(const std::string& host_name) {
   update_inbox([&](Inbox& inbox) { inbox.reporting_hosts.push_back(host_name); });
+}
+
+void Replica::on_table_query(const std::string& host_name, uint64_t nonce) {
+  update_inbox([&](Inbox& inbox) { inbox.table_queries[host_name] = nonce; });
 }
 
 void Replica::on_command_result(const std::string& host_name, schema::CommandResult result) {

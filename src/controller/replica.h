@@ -12,8 +12,8 @@
 #include "controller/edit_batch.h"
 #include "controller/inventory_driver.h"
 #include "controller/path_gate.h"
-#include "controller/restore.h"
-#include "controller/restore_detector.h"
+#include "controller/rejoin_wait.h"
+#include "controller/saved_position.h"
 #include "controller/waves.h"
 
 namespace overlay::controller {
@@ -46,12 +46,10 @@ class Replica : public HostStreamListener {
   }
 
   /// A running host that meets no silent replica has tried to join by this time. It
-  /// follows the replica's last load of the whole store.
+  /// follows the replica's start, its last outage of etcd, or its last load of the whole store.
   Clock::time_point get_rejoin_deadline() const { return rejoin_deadline_; }
-  /// The hosts that have not rejoined since this replica started on a restored snapshot.
-  std::vector<std::string> get_pending_hosts() const {
-    return restore_detector_.get_pending_hosts();
-  }
+  /// See RejoinWait.
+  std::vector<std::string> get_awaited_hosts() const { return rejoin_wait_.get_awaited_hosts(); }
   /// True if the store had no inventory at that load.
   bool was_store_empty() const { return was_store_empty_; }
 
@@ -69,6 +67,7 @@ class Replica : public HostStreamListener {
 
   void on_hello(std::shared_ptr<HostStream> stream) override;
   void on_stream_changed(const std::string& host_name) override;
+  void on_table_query(const std::string& host_name, uint64_t nonce) override;
   void on_command_result(const std::string& host_name, schema::CommandResult result) override;
 
  private:
@@ -78,6 +77,8 @@ class Replica : public HostStreamListener {
     std::vector<PendingChange> changes;
     std::vector<std::string> reporting_hosts;
     HostSessions::Streams candidates;
+    /// The latest HostMessage.table_query of each host.
+    std::map<std::string, uint64_t> table_queries;
     /// Set if the head may have changed. Empty if its value is unknown.
     std::optional<std::string> head_value;
     bool is_signalled = false;
@@ -110,7 +111,8 @@ class Replica : public HostStreamListener {
   store::EtcdClient& client_;
   const ReplicaOptions options_;
   store::ChangeLog log_;
-  RestoreDetector restore_detector_;
+  SavedPosition saved_position_;
+  RejoinWait rejoin_wait_;
 
   std::mutex inbox_mutex_;
   std::condition_variable_any is_inbox_signalled_;
@@ -133,8 +135,7 @@ class Replica : public HostStreamListener {
   bool may_advance_rollout_ = true;
   /// A host that has not rejoined may yet reveal that the rollout is that of a backup.
   bool is_waiting_for_rejoins_ = false;
-  /// Set while the targets are those of a restored snapshot, and a pending host may know of lower
-  /// ones.
+  /// Set while `rejoin_wait_` awaits a host, which may know of lower targets than the store's.
   std::optional<RequestedStages> stage_limits_;
   /// The rollout has changed since the path gate last saw it.
   bool is_path_gate_stale_ = true;
@@ -143,6 +144,7 @@ class Replica : public HostStreamListener {
   /// The store may have been replaced since this replica last issued a revision or an epoch.
   bool needs_new_history_ = true;
   std::string store_failure_cause_;
+  uint64_t outage_count_ = 0;
   int64_t etcd_revision_ = 0;
   int64_t compactable_revision_ = 0;
   size_t log_size_since_checkpoint_ = 0;

@@ -30,6 +30,8 @@ class RequestHistory {
     const auto entry = records_by_id_.find(request_id);
     return request_id != 0 && entry != records_by_id_.end() ? entry->second : nullptr;
   }
+  /// True if earlier records may have been dropped.
+  bool is_full() const { return records_.size() == kMaxCount; }
   /// Oldest first.
   const std::deque<schema::RequestRecord>& get_records() const { return records_; }
 

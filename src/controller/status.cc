@@ -457,6 +457,9 @@ api::FleetStatus make_status(const Replica& replica,
     }
     return PathEvidence(state.inventory);
   });
+  for (const std::string& name : replica.get_awaited_hosts()) {
+    status.add_awaited_hosts(name);
+  }
   status.set_store_error(replica.get_store_error());
   status.set_is_store_available(status.store_error().empty());
   const HostMessages<schema::HostPeers> peers_by_host = directory.get_peers();

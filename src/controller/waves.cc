@@ -16,6 +16,10 @@ using schema::WavePlan;
 constexpr uint64_t kBakeStepCount = 20;
 constexpr uint64_t kMinBakeStepMs = 500;
 constexpr uint64_t kMaxBakeStepMs = 60'000;
+/// A failure reaches the gates within a lease, a host's report interval and a replica's relay.
+constexpr uint64_t kMaxReportDelayMs = 5000;
+/// A short bake is extended by at most this fraction.
+constexpr uint64_t kReportDelayDivisor = 4;
 
 void require_state(const WavePlan& plan, bool is_permitted, std::string_view command) {
   if (!is_permitted) {
@@ -218,6 +222,10 @@ void resume_waves(Decision& decision, const schema::HealthGates& changed_gates) 
   for (const auto& [name, host] : decision.state.rollout.hosts) {
     restore_wave_target(decision, name);
   }
+  if (const schema::Wave& wave = plan.waves(static_cast<int>(plan.wave_index()));
+      wave.hosts().empty() && decision.rollout->fleet_target < wave.stage()) {
+    decision.rollout.edit().fleet_target = wave.stage();
+  }
   schema::HealthGates& gates = *plan.mutable_options()->mutable_gates();
   gates.MergeFrom(changed_gates);
   decision.record_event(
@@ -275,7 +283,11 @@ void WaveDriver::decide(Decision& decision, const HealthMonitor& health,
   const uint64_t step_ms =
       std::min(std::clamp(bake_ms / kBakeStepCount, kMinBakeStepMs, kMaxBakeStepMs),
                bake_ms - plan.baked_ms());
-  if (now - timer_start_time_ < std::chrono::milliseconds(step_ms)) {
+  // The last step also waits for the reports on the end of the bake time.
+  const uint64_t report_delay_ms = plan.baked_ms() + step_ms == bake_ms
+                                       ? std::min(kMaxReportDelayMs, bake_ms / kReportDelayDivisor)
+                                       : 0;
+  if (now - timer_start_time_ < std::chrono::milliseconds(step_ms + report_delay_ms)) {
     return;
   }
   plan.set_baked_ms(plan.baked_ms() + step_ms);

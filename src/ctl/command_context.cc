@@ -52,6 +52,8 @@ std::optional<api::WaitRequest> make_wait_request(const api::ChangeRequest& requ
       }
       wait.set_needs_targets(!response.affected_hosts().empty());
       return wait;
+    case api::ChangeRequest::kConfirmStore:
+      return std::nullopt;
     case api::ChangeRequest::kStartRollout:
     case api::ChangeRequest::kResumeRollout:
       wait.set_needs_waves(true);

@@ -32,11 +32,10 @@ struct Arguments {
   bool is_exempt = false;
   uint32_t underlay_mtu = 0;
   uint32_t vni = 0;
-  std::string default_verdict = "allow";
+  std::string default_verdict;
   std::vector<std::string> rules;
-  bool omits_tags_to_fit = false;
-  bool has_loss_repair = false;
-  std::optional<bool> new_loss_repair;
+  std::optional<bool> omits_tags_to_fit;
+  std::optional<bool> has_loss_repair;
   bool with_vms = false;
   std::string network;
   std::string host;
@@ -82,6 +81,16 @@ schema::Rule parse_rule(const std::string& text) {
   return rule;
 }
 
+schema::InventoryEdit::SetPolicy::RuleList parse_rules(const std::vector<std::string>& texts) {
+  schema::InventoryEdit::SetPolicy::RuleList list;
+  for (const std::string& text : texts) {
+    if (texts.size() > 1 || absl::AsciiStrToLower(text) != "none") {
+      *list.add_rules() = parse_rule(text);
+    }
+  }
+  return list;
+}
+
 template <typename Value>
 Value require_value(const std::optional<Value>& value, const std::string& text,
                     std::string_view expected) {
@@ -99,6 +108,13 @@ schema::InventoryEdit::SetVmOptions::MacList parse_macs(const std::vector<std::s
     }
   }
   return list;
+}
+
+/// CLI::App::add_flag() would give `value` a value even without the flag.
+void add_optional_flag(CLI::App& command, const std::string& name, std::optional<bool>& value,
+                       const std::string& description) {
+  command.add_flag_function(
+      name, [&value](int64_t count) { value = count > 0; }, description);
 }
 
 /// A failed export leaves an empty file.
@@ -263,32 +279,21 @@ class InventoryCommands {
           network.set_name(arguments.name);
           network.set_vni(arguments.vni);
           network.set_default_deny(arguments.default_verdict == "deny");
-          network.set_omit_tags_to_fit(arguments.omits_tags_to_fit);
-          network.set_loss_repair(arguments.has_loss_repair);
-          for (const std::string& rule : arguments.rules) {
-            *network.add_rules() = parse_rule(rule);
-          }
+          network.set_omit_tags_to_fit(arguments.omits_tags_to_fit.value_or(false));
+          network.set_loss_repair(arguments.has_loss_repair.value_or(false));
+          *network.mutable_rules() = parse_rules(arguments.rules).rules();
         });
     add.add_option("--vni", arguments_->vni, "Virtual network identifier")->required();
-    add.add_option("--default", arguments_->default_verdict, "Verdict if no rule matches")
-        ->transform(CLI::IsMember({"allow", "deny"}, CLI::ignore_case));
-    add_list_option(add, "--rule", arguments_->rules,
-                    "allow|deny:SOURCE_TAG:DESTINATION_TAG, where a tag may be 'any'");
+    add_policy_options(add);
     const std::string omit_help = "Send a frame without its tags if it fits only that way";
-    add.add_flag("--omit-tags-to-fit", arguments_->omits_tags_to_fit, omit_help);
+    add_optional_flag(add, "--omit-tags-to-fit", arguments_->omits_tags_to_fit, omit_help);
     const std::string repair_help = "In Geneve, send again the frames that the underlay drops";
-    add.add_flag("--loss-repair", arguments_->has_loss_repair, repair_help);
+    add_optional_flag(add, "--loss-repair", arguments_->has_loss_repair, repair_help);
 
-    CLI::App& set = add_edit(
-        group, "set", "Change a network's setting", [](const Arguments& arguments, auto& edit) {
-          auto& flag = arguments.new_loss_repair ? *edit.mutable_set_loss_repair()
-                                                 : *edit.mutable_set_omit_tags_to_fit();
-          flag.set_name(arguments.name);
-          flag.set_value(arguments.new_loss_repair.value_or(arguments.omits_tags_to_fit));
-        });
-    CLI::App& settings = *set.add_option_group("Settings")->require_option(1);
-    settings.add_option("--omit-tags-to-fit", arguments_->omits_tags_to_fit, omit_help);
-    settings.add_option("--loss-repair", arguments_->new_loss_repair, repair_help);
+    CLI::App& set = add_edit(group, "set", "Change a network's setting", fill_network_setting);
+    set.add_option("--omit-tags-to-fit", arguments_->omits_tags_to_fit, omit_help);
+    set.add_option("--loss-repair", arguments_->has_loss_repair, repair_help);
+    add_policy_options(set);
     add_edit(group, "remove", "Remove a network and quarantine its VNI",
              [](const Arguments& arguments, auto& edit) {
                edit.mutable_remove_network()->set_name(arguments.name);
@@ -361,6 +366,41 @@ class InventoryCommands {
   }
 
  private:
+  void add_policy_options(CLI::App& command) {
+    command.add_option("--default", arguments_->default_verdict, "Verdict if no rule matches")
+        ->transform(CLI::IsMember({"allow", "deny"}, CLI::ignore_case));
+    add_list_option(command, "--rule", arguments_->rules,
+                    "All rules, each allow|deny:SOURCE_TAG:DESTINATION_TAG, where a tag may be "
+                    "'any'; or 'none'");
+  }
+
+  static void fill_network_setting(const Arguments& arguments, schema::InventoryEdit& edit) {
+    const std::array is_given = {!arguments.rules.empty() || !arguments.default_verdict.empty(),
+                                 arguments.omits_tags_to_fit.has_value(),
+                                 arguments.has_loss_repair.has_value()};
+    if (std::ranges::count(is_given, true) != 1) {
+      throw InputError(
+          "network set needs either --rule and --default, of which one may be omitted, or "
+          "--omit-tags-to-fit, or --loss-repair");
+    }
+    if (!is_given[0]) {
+      auto& flag = arguments.has_loss_repair ? *edit.mutable_set_loss_repair()
+                                             : *edit.mutable_set_omit_tags_to_fit();
+      flag.set_name(arguments.name);
+      flag.set_value(arguments.has_loss_repair.value_or(false) ||
+                     arguments.omits_tags_to_fit.value_or(false));
+      return;
+    }
+    schema::InventoryEdit::SetPolicy& policy = *edit.mutable_set_policy();
+    policy.set_name(arguments.name);
+    if (!arguments.rules.empty()) {
+      *policy.mutable_rules() = parse_rules(arguments.rules);
+    }
+    if (!arguments.default_verdict.empty()) {
+      policy.set_default_deny(arguments.default_verdict == "deny");
+    }
+  }
+
   void add_vm_options(CLI::App& command) {
     command.add_option("--rate-limit-mbit", arguments_->rate_limit_mbit,
                        "Most Mbit/s that the guest may send; 0 for no limit");

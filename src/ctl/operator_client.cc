@@ -258,6 +258,12 @@ schema::InventorySpec OperatorClient::get_inventory(bool allows_stale) {
   return call(&Stub::GetInventory, request, kLongCallTimeout);
 }
 
+schema::InventorySpec OperatorClient::get_host_inventory(const std::string& host_name) {
+  api::InventoryRequest request;
+  request.mutable_held_inventory()->set_host_name(host_name);
+  return call(&Stub::GetInventory, request, kLongCallTimeout);
+}
+
 api::AuditLog OperatorClient::get_audit_log(uint32_t limit) {
   api::AuditRequest request;
   request.set_limit(limit);

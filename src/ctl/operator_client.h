@@ -55,6 +55,9 @@ class OperatorClient {
   /// Returns a replica's last known state if none reaches etcd within 5 s.
   api::FleetStatus get_status();
   schema::InventorySpec get_inventory(bool allows_stale = false);
+  /// The inventory from which that host gets its tables. Unlike an export, it awaits no absent
+  /// host.
+  schema::InventorySpec get_host_inventory(const std::string& host_name);
   api::AuditLog get_audit_log(uint32_t limit);
   api::PreflightReport run_preflight(const api::PreflightRequest& request);
   api::TraceResponse trace(const api::TraceRequest& request);

@@ -151,6 +151,9 @@ void add_stage_commands(CLI::App& app, CommandContext& context, const SharedArgu
 
   context.add_change_command(app, "finalize", "Give up the old format and rollback for good",
                              [](api::ChangeRequest& request) { request.mutable_finalize(); });
+  context.add_change_command(app, "confirm-store",
+                             "State that etcd was not restored, so that no absent host is awaited",
+                             [](api::ChangeRequest& request) { request.mutable_confirm_store(); });
 }
 
 void add_wave_commands(CLI::App& app, CommandContext& context, const SharedArguments& arguments) {

@@ -202,6 +202,12 @@ std::string format_status(const api::FleetStatus& status, bool lists_hosts) {
     rows.push_back(
         {"Warning", "the store was restored; stages are being read back from the hosts"});
   }
+  if (status.awaited_hosts_size() > 0) {
+    rows.push_back({"Warning", fmt::format("etcd may have been restored; export, new networks and "
+                                           "steps up wait for {} absent hosts, such as {}",
+                                           status.awaited_hosts_size(), status.awaited_hosts(0))});
+    rows.push_back({"", "if it was not restored, run overlayctl confirm-store"});
+  }
   if (status.is_inventory_stale()) {
     rows.push_back({"Warning", "the store was restored; apply the current inventory file"});
   }

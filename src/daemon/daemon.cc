@@ -13,6 +13,7 @@
 #include "daemon/handover_target.h"
 #include "daemon/released_names.h"
 #include "daemon/signals.h"
+#include "protocol/state_fields.h"
 
 namespace overlay::daemon {
 namespace {
@@ -47,8 +48,12 @@ size_t read_anonymous_memory_size() {
   return (resident_page_count - shared_page_count) * ::getpagesize();
 }
 
+protocol::RevisionCheck& get_revision_check(Worker& worker) {
+  return worker.get_engine().get_witnesses().get_revision_check();
+}
+
 void set_has_controller(Worker& worker, bool has_controller) {
-  worker.get_engine().get_witnesses().get_revision_check().set_has_controller(has_controller);
+  get_revision_check(worker).set_has_controller(has_controller);
 }
 
 }  // namespace
@@ -136,8 +141,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
   if (copy_status == StateFile::CopyStatus::kMissing &&
       !host_.state.get_tables().is_unmanaged(config.uplink.address)) {
     table_source_ = TableSource::kEarlierBoot;
-    needs_controller_tables_ =
-        host_.state.get_tables().has_unmanaged_peer() && state_file_.is_restored();
+    needs_controller_tables_ = host_.state.get_tables().has_unmanaged_peer();
   }
   host_.events->load_events();
   if (const auto delay = gate_.compute_fence_delay(); delay > 0s) {
@@ -321,7 +325,7 @@ void Daemon::begin_start_check() {
         tables.get_revision());
     if (needs_controller_tables_) {
       start_error_ = fmt::format(
-          "waiting for a controller: table revision {} is from a restored state file, and has an "
+          "waiting for a controller: table revision {} is from an earlier boot, and has an "
           "unmanaged peer",
           tables.get_revision());
     }
@@ -417,6 +421,13 @@ void Daemon::on_live() {
 }
 
 void Daemon::start_witness_watch(Worker& worker) {
+  get_revision_check(worker).on_controller_query = [this](protocol::Time time) {
+    loop_.post_task([this, time] {
+      schema::HostMessage message;
+      message.set_table_query(protocol::write_time(time));
+      controller_.send_message(std::move(message));
+    });
+  };
   set_has_controller(worker, !controller_endpoint_.empty() && host_.state.has_rejoined());
   provisional_tables_.start_watch(worker, host_.state.get_tables(), [this](const auto& objection) {
     loop_.post_task([this, objection] { on_witness_objection(objection); });
@@ -547,6 +558,12 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
   // Every stream starts with an assignment.
   if (host_.data_plane && message.has_assignment()) {
     host_.data_plane->run_on_workers([](Worker& worker) { set_has_controller(worker, true); });
+  }
+  if (host_.data_plane && message.answered_table_query() != 0) {
+    host_.data_plane->run_on_workers([&](Worker& worker) {
+      get_revision_check(worker).on_controller_answer(
+          protocol::read_time(static_cast<int64_t>(message.answered_table_query())));
+    });
   }
   if (message.has_command()) {
     commands_.start_command(message.command());

@@ -111,8 +111,8 @@ class Daemon {
   AdminServer admin_server_;
   CommandRunner commands_;
   datapath::TableSource table_source_ = datapath::TableSource::kThisBoot;
-  /// The tables are from a backup, and have a peer that cannot object to them. The witnesses may be
-  /// as old, so their confirmation does not suffice.
+  /// The tables are from an earlier boot, and have a peer that cannot object to them. They may be
+  /// from a backup, and so may the witnesses'.
   bool needs_controller_tables_ = false;
   ProvisionalTables provisional_tables_{*host_.record, config_.uplink.address};
   /// From the latest objection to provisional tables.

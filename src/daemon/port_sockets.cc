@@ -9,6 +9,7 @@
 #include "daemon/record_entries.h"
 #include "daemon/released_names.h"
 #include "daemon/state.pb.h"
+#include "protocol/vm_identity.h"
 
 namespace overlay::daemon {
 namespace {
@@ -21,11 +22,23 @@ SocketGuest parse_guest(const std::string& value) {
   return guest;
 }
 
+uint64_t get_owner_id(datapath::VmKey vm, const PortSockets::Owner& owner) {
+  return owner.vm_id != 0 ? owner.vm_id : protocol::make_vm_id(0, vm.mac);
+}
+
+/// Where either lacks an ID, the address identifies the VM.
+bool is_guest_of(const SocketGuest& guest, datapath::VmKey vm, const PortSockets::Owner& owner) {
+  return guest.vni() == vm.vni && guest.network_name() == owner.network_name &&
+         !guest.is_vm_removed() &&
+         (guest.vm_id() != 0 && owner.vm_id != 0 ? guest.vm_id() == owner.vm_id
+                                                 : guest.mac() == vm.mac);
+}
+
 /// True if the name that `guest` has used leads it to `owner`, the VM that has its address.
 bool can_follow_vm(const protocol::RecordKey& key, const SocketGuest& guest,
                    const PortSockets::Owner& owner) {
-  return !GuestProcesses::is_foreign(key.third) && !guest.is_vm_removed() &&
-         guest.network_name() == owner.network_name;
+  return !GuestProcesses::is_foreign(key.third) &&
+         is_guest_of(guest, {guest.vni(), guest.mac()}, owner);
 }
 
 /// A failure leaves one VM without its socket, and must not stop the others.
@@ -95,31 +108,26 @@ void PortSockets::rename_sockets(const std::map<datapath::VmKey, std::string>& n
   }
 }
 
-void PortSockets::mark_removed_vms(const std::function<bool(datapath::VmKey)>& has_vm) {
+void PortSockets::set_vm_id(datapath::VmKey vm, uint64_t vm_id) {
   const std::scoped_lock lock(mutex_);
-  for (const auto& [key, value] : record_.list_entries(RecordKind::kSocketGuest)) {
-    if (SocketGuest guest = parse_guest(value);
-        !guest.is_vm_removed() && !has_vm({guest.vni(), guest.mac()})) {
-      guest.set_is_vm_removed(true);
-      record_.put_entry(key, guest.SerializeAsString());
-      is_directory_current_ = false;
-    }
+  if (std::exchange(owners_.at(vm).vm_id, vm_id) != vm_id) {
+    is_directory_current_ = false;
   }
 }
 
-void PortSockets::mark_released_names() {
-  const std::scoped_lock lock(mutex_);
-  std::set<std::string> current_names;
-  for (const auto& [vm, owner] : owners_) {
-    current_names.insert(owner.vm_name);
-  }
+void PortSockets::update_guest_ids() {
   for (const auto& [key, value] : record_.list_entries(RecordKind::kSocketGuest)) {
     SocketGuest guest = parse_guest(value);
     const auto owner = owners_.find({guest.vni(), guest.mac()});
-    const bool is_released = owner != owners_.end() ? owner->second.vm_name != guest.vm_name()
-                                                    : !current_names.contains(guest.vm_name());
-    if (is_released && !guest.is_name_released()) {
-      guest.set_is_name_released(true);
+    if (owner == owners_.end() || guest.network_name() != owner->second.network_name) {
+      continue;
+    }
+    // A VM that is added again with its name and address keeps its guest.
+    const uint64_t vm_id = get_owner_id(owner->first, owner->second);
+    if (guest.vm_id() != vm_id && (is_guest_of(guest, owner->first, owner->second) ||
+                                   guest.vm_name() == owner->second.vm_name)) {
+      guest.set_vm_id(vm_id);
+      guest.clear_is_vm_removed();
       record_.put_entry(key, guest.SerializeAsString());
     }
   }
@@ -164,8 +172,7 @@ bool PortSockets::admit_connection(datapath::VmKey vm, uint64_t process_id) {
   if (const auto value = record_.find_entry(key)) {
     const SocketGuest earlier = parse_guest(*value);
     if (earlier.vni() != vm.vni || earlier.network_name() != owner.network_name ||
-        (earlier.mac() != vm.mac &&
-         (earlier.is_name_released() || owners_.contains({earlier.vni(), earlier.mac()})))) {
+        (earlier.mac() != vm.mac && !is_guest_of(earlier, vm, owner))) {
       refusals_[key] = {vm, fmt::format("the port of VM '{}' refuses {}, which used that "
                                         "name for another VM in network '{}'; restart that guest",
                                         owner.vm_name, GuestProcesses::format_process(process_id),
@@ -218,6 +225,7 @@ void PortSockets::record_guest(datapath::VmKey vm, const Owner& owner, uint64_t 
   guest.set_network_name(owner.network_name);
   guest.set_vni(vm.vni);
   guest.set_mac(vm.mac);
+  guest.set_vm_id(get_owner_id(vm, owner));
   record_.put_entry(make_name_key(RecordKind::kSocketGuest, owner.vm_name, process_id),
                     guest.SerializeAsString());
 }
@@ -246,6 +254,10 @@ void PortSockets::update_directory() {
   }
   remove_links();
   is_directory_current_ = true;
+  {
+    const std::scoped_lock lock(mutex_);
+    update_guest_ids();
+  }
   std::set<std::filesystem::path> socket_paths;
   std::set<SocketName> current_names;
   for (const auto& [vm, owner] : owners_) {

@@ -1,14 +1,13 @@
 // The files in RUNTIME_DIRECTORY/ports, and the guest processes that use them.
 //
 // A guest knows only its socket's path, which is its VM's name, and reconnects to it for as long as
-// it runs. So the runtime record keeps the VM that each process has reached through each name.
-// While that process lives, the name leads it to no other network, and it follows a renamed VM as a
-// link. A process outside this PID namespace gets no link, because its end may go unnoticed.
-// released_names.h covers the guests that the record does not know.
+// it runs. So the runtime record keeps the ID of the VM that each process has reached through each
+// name. While that process lives, the name leads it to no other network, and it follows a renamed
+// VM as a link. A process outside this PID namespace gets no link, because its end may go
+// unnoticed. released_names.h covers the guests that the record does not know.
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <map>
 #include <mutex>
 
@@ -25,6 +24,8 @@ class PortSockets {
   struct Owner {
     std::string vm_name;
     std::string network_name;
+    /// schema::Vm::id, which may be 0.
+    uint64_t vm_id = 0;
   };
 
   PortSockets(std::filesystem::path directory, protocol::RuntimeRecord& record)
@@ -39,11 +40,8 @@ class PortSockets {
   void remove_socket(datapath::VmKey vm);
   /// Moves listening sockets to their VMs' new names, which may be each other's old ones.
   void rename_sockets(const std::map<datapath::VmKey, std::string>& new_names);
-  /// The guests of the VMs for which `has_vm` is false no longer follow that address to a new name.
-  void mark_removed_vms(const std::function<bool(datapath::VmKey)>& has_vm);
-  /// Call it once the tables' ports exist. A guest whose name has no socket, or whose VM has
-  /// another name, is refused from then on if that name leads to another address.
-  void mark_released_names();
+  /// For a VM that has kept its socket.
+  void set_vm_id(datapath::VmKey vm, uint64_t vm_id);
 
   /// False if the peer of `connection` is the guest of another VM that had the name of `vm`.
   /// The other arguments are those of io::PeerFilter.
@@ -60,6 +58,8 @@ class PortSockets {
   /// These need `mutex_`.
   bool admit_connection(datapath::VmKey vm, uint64_t process_id);
   bool admit_memory(datapath::VmKey vm, uint64_t process_id, int memory_file);
+  /// Gives each guest whose VM is known only by its address that VM's current ID.
+  void update_guest_ids();
   bool has_reached_vm(datapath::VmKey vm, uint64_t process_id) const;
   void record_guest(datapath::VmKey vm, const Owner& owner, uint64_t process_id);
 

@@ -8,6 +8,7 @@
 #include "daemon/local_vms.h"
 #include "daemon/record_entries.h"
 #include "io/vhost/port.h"
+#include "protocol/vm_identity.h"
 
 namespace overlay::daemon {
 namespace {
@@ -28,9 +29,11 @@ bool has_same_device(const schema::Vm& left, const schema::Vm& right) {
 
 /// A vhost-user port keeps its connection when its VM is renamed.
 bool can_keep_port(const PortTable::Entry& entry, const schema::Vm& vm, const TableSet& tables) {
+  const bool is_same_vm = vm.id() == 0 || vm.id() == protocol::get_vm_id(entry.vm);
   return entry.network_name == get_network_name(tables, vm) &&
-         (has_same_device(entry.vm, vm) || (entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER &&
-                                            vm.port_type() == schema::PORT_TYPE_VHOST_USER));
+         (has_same_device(entry.vm, vm) ||
+          (is_same_vm && entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER &&
+           vm.port_type() == schema::PORT_TYPE_VHOST_USER));
 }
 
 }  // namespace
@@ -128,6 +131,10 @@ void PortTable::update_entries(const TableSet& tables) {
   std::map<datapath::VmKey, std::string> socket_names;
   for (auto& [key, entry] : entries_) {
     const schema::Vm& vm = tables.get_vms().at({key.vni, key.mac});
+    entry.vm.set_id(vm.id());
+    if (vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
+      sockets_.set_vm_id(key, vm.id());
+    }
     if (vm.name() != entry.vm.name()) {
       entry.vm.set_name(vm.name());
       if (vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
@@ -164,10 +171,6 @@ std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tab
     spdlog::error("{}", error);
   }
   error_ = error;
-  sockets_.mark_removed_vms([&](datapath::VmKey vm) {
-    return tables.get_vms().contains({vm.vni, vm.mac});
-  });
-  sockets_.mark_released_names();
   sockets_.update_directory();
   checkpoints_.close_fetched_sessions();
   tap_devices_.finish_round(!error.empty());
@@ -210,7 +213,7 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm,
       sockets_.remove_links();
       std::unique_ptr<io::Port> port =
           io::create_vhost_user_port(sockets_.get_path(vm.name()), vm.mac(), make_peer_filter(key));
-      sockets_.add_socket(key, {vm.name(), network_name});
+      sockets_.add_socket(key, {vm.name(), network_name, vm.id()});
       checkpoints_.resume_session(vm, network_name, *port);
       return port;
     }
@@ -229,7 +232,7 @@ void PortTable::import_port(const schema::Vm& vm, const TableSet& tables,
   const datapath::VmKey key = {vm.vni(), vm.mac()};
   const std::string network_name = get_network_name(tables, vm);
   if (vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
-    sockets_.add_socket(key, {vm.name(), network_name});
+    sockets_.add_socket(key, {vm.name(), network_name, vm.id()});
   }
   entries_[key] = {vm,
                    vm.port_type() == schema::PORT_TYPE_VHOST_USER

@@ -27,28 +27,14 @@ uint64_t compute_checksum(std::string_view content) {
   return XXH3_64bits(content.data() + kHeaderSize, content.size() - kHeaderSize);
 }
 
-/// Merges the fields of `record` into the payload of `content`, and updates the header.
-std::string append_record(std::string content, const StateRecord& record) {
-  content.resize(std::max(content.size(), kHeaderSize));
+std::string encode_record(const StateRecord& record) {
+  std::string content(kMagic);
+  content.resize(kHeaderSize);
   record.AppendToString(&content);
   auto* header = reinterpret_cast<uint8_t*>(content.data());
   wire::store_big_endian(header + kVersionOffset, kVersion);
   wire::store_big_endian(header + kChecksumOffset, compute_checksum(content));
   return content;
-}
-
-std::string encode_record(const StateRecord& record) {
-  return append_record(std::string(kMagic), record);
-}
-
-/// The arguments are those of statx(2). Returns 0 if the birth time is unavailable.
-int64_t read_birth_time_ns(int descriptor, const char* path) {
-  struct statx status = {};
-  if (::statx(descriptor, path, AT_EMPTY_PATH, STATX_BTIME, &status) != 0 ||
-      (status.stx_mask & STATX_BTIME) == 0) {
-    return 0;
-  }
-  return status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
 }
 
 /// Makes the entries of new directories durable as well.
@@ -62,13 +48,7 @@ void create_directories_durably(const std::filesystem::path& directory) {
 
 void write_durably(const std::filesystem::path& path, std::string_view content) {
   create_directories_durably(path.parent_path());
-  const auto write_content = [&](int descriptor) {
-    StateRecord identity;
-    identity.set_birth_time_ns(read_birth_time_ns(descriptor, ""));
-    common::write_all(descriptor, append_record(std::string(content), identity),
-                      path.string() + ".tmp");
-  };
-  common::write_file_atomically(path, write_content, 0600, common::Durability::kFsync);
+  common::write_file_atomically(path, content, 0600, common::Durability::kFsync);
 }
 
 /// Runs `overlayd write-state`, which inherits `lock`. Returns false after any failure.
@@ -150,12 +130,6 @@ StateFile::CopyStatus StateFile::read_copy_status() const {
     return CopyStatus::kMissing;
   }
   return record->is_provisional() ? CopyStatus::kProvisional : CopyStatus::kTrusted;
-}
-
-bool StateFile::is_restored() const {
-  const std::optional<StateRecord> record = load_record(get_path());
-  return record && record->birth_time_ns() != 0 &&
-         record->birth_time_ns() != read_birth_time_ns(AT_FDCWD, get_path().c_str());
 }
 
 std::optional<SavedState> StateFile::load_state() const { return load_file(get_path()); }

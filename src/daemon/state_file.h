@@ -32,9 +32,6 @@ class StateFile {
   /// As load_state(), but prefers the copy unless it is older.
   std::optional<SavedState> load_newest_state() const;
   CopyStatus read_copy_status() const;
-  /// True if the state file's content was written to another inode, as after a restore of files.
-  /// A restored disk image keeps its inodes, and is not detected.
-  bool is_restored() const;
   /// True if the last save could not write the copy, and there is space for it now.
   bool can_repair_copy() const;
   /// A save in progress does not write it again.

@@ -94,7 +94,9 @@ GatewaySources::Verdict GatewaySources::check_source(const Peer& sender, VmKey a
   const bool is_blocked = now < source.blocked_until;
   if (source.unwitnessed_since != kDistantPast && !is_blocked) {
     source.unwitnessed_since = std::min(source.unwitnessed_since, now);
-    check_.request_confirmation(now, now + kMaxHoldTime);
+    if (uses_routes(&sender)) {
+      check_.request_confirmation(now, now + kMaxHoldTime);
+    }
   }
   const bool is_held = !is_blocked && (source.unwitnessed_since != kDistantPast ||
                                        !source.queue.empty() || now > get_answer_expiry(source));
@@ -139,7 +141,6 @@ void GatewaySources::revoke_confirmation(const schema::TakenAddress& address) {
     source.unwitnessed_since = kNever;
     if (!source.queue.empty()) {
       source.unwitnessed_since = context_.now;
-      check_.request_confirmation(context_.now, context_.now + kMaxHoldTime);
     }
   };
   if (address.mac() == 0) {
@@ -220,8 +221,12 @@ void GatewaySources::release_frames(Source& source, protocol::Time end_time) {
 
 bool GatewaySources::advance_source(VmKey address, Source& source) {
   const protocol::Time now = context_.now;
-  if (source.unwitnessed_since <= check_.get_confirmed_at()) {
+  const bool is_managed = uses_routes(tables_.find_peer(source.host));
+  if (source.unwitnessed_since <=
+      (is_managed ? check_.get_confirmed_at() : check_.get_controller_confirmed_at())) {
     source.unwitnessed_since = kDistantPast;
+  } else if (!is_managed && !source.queue.empty()) {
+    check_.ask_controller(now);
   }
   const bool is_blocked = now < source.blocked_until;
   while (is_blocked && !source.queue.empty() &&
@@ -249,7 +254,7 @@ void GatewaySources::schedule_pass() { deadline_ = std::min(deadline_, context_.
 
 void GatewaySources::run_timers() {
   deadline_ = kNever;
-  seen_confirmed_at_ = check_.get_confirmed_at();
+  seen_confirmation_times_ = get_confirmation_times();
   next_pass_at_ = context_.now + kPassTimePerSource * pending_addresses_.size();
   std::erase_if(pending_addresses_, [&](VmKey address) {
     Source* source = find_source(address);

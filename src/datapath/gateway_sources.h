@@ -1,9 +1,10 @@
 // A host without aliases does not say which VM has sent a frame. One from an unlisted address is
 // the gateway's, unless it is from a VM that this host's tables do not list yet, or no longer list.
 //
-// Where the rules could tell the two apart, the first frames of each address wait. The witnesses
-// must confirm this host's tables, and a managed sender that it has no VM with that address.
-// An unmanaged sender cannot, so the witnesses report the addresses that its VMs take later.
+// Where the rules could tell the two apart, the first frames of each address wait. A managed sender
+// must confirm that it has no VM with that address, and the witnesses this host's tables. An
+// unmanaged sender cannot, so a controller must confirm the tables, and the witnesses report the
+// addresses that its VMs take later.
 #pragma once
 
 #include "datapath/moves.h"
@@ -40,8 +41,9 @@ class GatewaySources {
   void on_location_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply);
 
   protocol::Time get_deadline() const {
-    return check_.get_confirmed_at() != seen_confirmed_at_ ? next_pass_at_
-                                                           : std::max(deadline_, next_pass_at_);
+    return get_confirmation_times() != seen_confirmation_times_
+               ? next_pass_at_
+               : std::max(deadline_, next_pass_at_);
   }
   /// Sends the requests that are due, and releases frames.
   void run_timers();
@@ -56,7 +58,7 @@ class GatewaySources {
     protocol::Time used_at;
     /// The sender of those later frames.
     wire::Ipv4Address latest_host = 0;
-    /// The witnesses must confirm the tables as of this time. kDistantPast once they have.
+    /// The tables must be confirmed as of this time. kDistantPast once they are.
     protocol::Time unwitnessed_since = protocol::kNever;
     /// The time of the latest request that `host` has answered.
     protocol::Time answered_at = protocol::kDistantPast;
@@ -70,10 +72,13 @@ class GatewaySources {
     protocol::Time evicted_at = protocol::kDistantPast;
   };
 
+  std::pair<protocol::Time, protocol::Time> get_confirmation_times() const {
+    return {check_.get_confirmed_at(), check_.get_controller_confirmed_at()};
+  }
   Source* find_source(VmKey address);
   void erase_idle_sources(Sources& sources);
   void block_source(Source& source);
-  /// The next frames from that address wait for the witnesses again.
+  /// The next frames from that address wait for a confirmation again.
   void revoke_confirmation(const schema::TakenAddress& address);
   /// The host's answer covers the frames up to this time. kNever if the host cannot be asked.
   protocol::Time get_answer_expiry(const Source& source) const;
@@ -95,7 +100,8 @@ class GatewaySources {
   std::set<VmKey> pending_addresses_;
   protocol::Time deadline_ = protocol::kNever;
   protocol::Time next_pass_at_ = protocol::kDistantPast;
-  protocol::Time seen_confirmed_at_ = protocol::kDistantPast;
+  std::pair<protocol::Time, protocol::Time> seen_confirmation_times_ = {protocol::kDistantPast,
+                                                                        protocol::kDistantPast};
   protocol::Time erased_at_ = protocol::kDistantPast;
 };
 

@@ -8,6 +8,7 @@
 
 #include "inventory/validation.h"
 #include "protocol/move_steps.h"
+#include "protocol/vm_identity.h"
 
 namespace overlay::inventory {
 namespace {
@@ -43,6 +44,16 @@ void copy_placement(const schema::Vm& source, schema::Vm& vm) {
   *vm.mutable_relay_host_addresses() = source.relay_host_addresses();
   vm.clear_old_interface();
   vm.clear_old_port_type();
+}
+
+/// True if `added` has the settings and the final host of `current`.
+bool has_same_settings(const schema::Vm& current, schema::Vm added) {
+  const bool has_same_host = get_final_location(current) == added.host_address();
+  schema::Vm settings = current;
+  copy_placement({}, settings);
+  copy_placement({}, added);
+  added.set_id(current.id());
+  return has_same_host && is_equal(settings, added);
 }
 
 /// True if `vm` lists another device than `current` has on the host at `address`.
@@ -198,7 +209,12 @@ class ChangePlanner {
         return write_network(network);
       }
       case InventoryEdit::kRemoveVm:
-        return change_.add_removed_vms(get_vm(inventory_, edit.remove_vm()).name());
+        if (inventory_.find_vm(edit.remove_vm()) != nullptr) {
+          change_.add_removed_vms(edit.remove_vm());
+        }
+        return;
+      case InventoryEdit::kSetPolicy:
+        return set_policy(edit.set_policy());
       case InventoryEdit::kSetTags: {
         schema::Vm vm = get_vm(inventory_, edit.set_tags().name());
         *vm.mutable_tags() = edit.set_tags().tags();
@@ -257,30 +273,33 @@ class ChangePlanner {
     }
   }
 
-  /// Rejects a duplicate, and an existing entry unless the spec replaces the inventory.
+  /// Rejects a duplicate, and an entry that an addition would change. One that it repeats passes.
   void check_is_new(std::string_view entry_type, const std::string& name, bool is_first,
-                    bool is_in_inventory) const {
+                    bool differs_from_inventory) const {
     if (!is_first) {
       reject_entry(entry_type, name, "the name is used twice");
     }
-    if (is_in_inventory && !is_replacement_) {
-      reject_entry(entry_type, name, "already in the inventory", RequestError::kRefused);
+    if (differs_from_inventory && !is_replacement_) {
+      reject_entry(entry_type, name, "already in the inventory, with other settings",
+                   RequestError::kRefused);
     }
   }
 
   void write_spec(const schema::InventorySpec& spec) {
     for (const schema::Host& host : spec.hosts()) {
       validate_host(host);
+      const HostEntry* current = inventory_.find_host(host.name());
       check_is_new("host", host.name(), listed_hosts_.emplace(host.name(), &host).second,
-                   inventory_.find_host(host.name()) != nullptr);
+                   current != nullptr && !is_equal(current->host, host));
       listed_addresses_.insert(host.address());
       write_host(host);
     }
     for (const schema::Network& network : spec.networks()) {
       validate_network(network);
+      const NetworkEntry* current = inventory_.find_network(network.name());
       check_is_new("network", network.name(),
                    listed_networks_.emplace(network.name(), &network).second,
-                   inventory_.find_network(network.name()) != nullptr);
+                   current != nullptr && !is_equal(current->network, network));
       if (const auto [owner, is_first] = listed_vnis_.emplace(network.vni(), &network); !is_first) {
         reject_entry(
             "network", network.name(),
@@ -289,11 +308,42 @@ class ChangePlanner {
       write_network(network);
     }
     for (const schema::VmSpec& vm_spec : spec.vms()) {
-      const std::string& name = vm_spec.vm().name();
-      check_is_new("vm", name, listed_vms_.insert(name).second,
-                   inventory_.find_vm(name) != nullptr);
-      write_vm(resolve_vm(vm_spec));
+      if (const auto network = listed_networks_.find(vm_spec.network());
+          network != listed_networks_.end()) {
+        listed_vm_keys_.emplace(network->second->vni(), vm_spec.vm().mac());
+      }
     }
+    for (const schema::VmSpec& vm_spec : spec.vms()) {
+      const std::string& name = vm_spec.vm().name();
+      const schema::Vm* current = is_replacement_ ? nullptr : inventory_.find_vm(name);
+      schema::Vm vm = resolve_vm(vm_spec);
+      check_is_new("vm", name, listed_vms_.insert(name).second,
+                   current != nullptr && !has_same_settings(*current, vm));
+      if (current == nullptr) {
+        write_vm(std::move(vm));
+      }
+    }
+  }
+
+  /// A VM keeps its ID under a new name or a new address. Hosts may hold IDs that a restored store
+  /// lacks, so a recovery assigns none.
+  uint64_t select_vm_id(const schema::Vm& vm) const {
+    if (is_recovery_) {
+      return 0;
+    }
+    if (is_replacement_) {
+      const schema::Vm* owner = inventory_.find_vm(vm.vni(), vm.mac());
+      if (owner != nullptr &&
+          (owner->name() == vm.name() || get_final_location(*owner) == vm.host_address())) {
+        return owner->id();
+      }
+      const schema::Vm* namesake = inventory_.find_vm(vm.name());
+      if (namesake != nullptr && namesake->vni() == vm.vni() &&
+          !listed_vm_keys_.contains(std::pair(namesake->vni(), namesake->mac()))) {
+        return protocol::get_vm_id(*namesake);
+      }
+    }
+    return protocol::make_vm_id(revision_, vm.mac());
   }
 
   /// Looks `name` up in the spec, and then in the inventory unless the spec replaces it.
@@ -323,6 +373,7 @@ class ChangePlanner {
                    .vni());
     copy_placement({}, vm);
     vm.set_host_address(host.address());
+    vm.set_id(select_vm_id(vm));
 
     // The hosts know a VM by its VNI and MAC, so one that is only renamed keeps its placement.
     const schema::Vm* current = inventory_.find_vm(vm.vni(), vm.mac());
@@ -367,6 +418,18 @@ class ChangePlanner {
     move.set_vm_name(vm.name());
     move.set_revision(revision_);
     move.set_is_forced(forces_moves_);
+  }
+
+  void set_policy(const InventoryEdit::SetPolicy& policy) {
+    schema::Network network = get_network(policy.name()).network;
+    if (policy.has_rules()) {
+      *network.mutable_rules() = policy.rules().rules();
+    }
+    if (policy.has_default_deny()) {
+      network.set_default_deny(policy.default_deny());
+    }
+    validate_network(network);
+    write_network(network);
   }
 
   void set_vm_options(const InventoryEdit::SetVmOptions& options) {
@@ -486,6 +549,9 @@ class ChangePlanner {
   void remove_hosts(const InventoryEdit::RemoveHosts& removal) {
     AddressSet addresses;
     for (const std::string& name : removal.names()) {
+      if (inventory_.is_former_host(name)) {
+        continue;
+      }
       const HostEntry& entry = get_host(inventory_, name);
       if (addresses.insert(entry.host.address()).second) {
         change_.add_removed_hosts(name);
@@ -517,6 +583,9 @@ class ChangePlanner {
   }
 
   void remove_network(const InventoryEdit::RemoveNetwork& removal) {
+    if (inventory_.find_network(removal.name()) == nullptr) {
+      return;
+    }
     const NetworkEntry& entry = get_network(removal.name());
     if (!removal.with_vms() && !entry.vms_by_mac.empty()) {
       reject_entry("network", removal.name(), "it has VMs; remove them, or pass --with-vms",
@@ -537,6 +606,8 @@ class ChangePlanner {
   absl::flat_hash_map<std::string, const schema::Network*> listed_networks_;
   absl::flat_hash_map<uint32_t, const schema::Network*> listed_vnis_;
   absl::flat_hash_set<std::string> listed_vms_;
+  /// The VNI and MAC of each VM whose network the spec lists too.
+  absl::flat_hash_set<std::pair<uint32_t, uint64_t>> listed_vm_keys_;
   AddressSet listed_addresses_;
   /// By VNI and MAC.
   absl::flat_hash_map<std::pair<uint32_t, uint64_t>, const schema::Vm*> armed_vms_;

@@ -1,6 +1,8 @@
 #include "inventory/inventory_file.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "common/address.h"
 #include "common/file.h"
@@ -21,6 +23,30 @@ static_assert(kMaxHostCount * 300 + kMaxNetworkCount * 200 + kMaxVmCount * 800 +
                   kMaxTotalExtraMacCount * 21 + kMaxTotalRuleCount * 80 <=
               kMaxFileSize);
 const std::vector<std::string_view> kVerdictNames = {"deny", "allow"};
+/// A comment, so that release 0.4.0 reads an export too.
+constexpr std::string_view kExportMarker = "\n# exported at revision ";
+constexpr std::string_view kHistorySeparator = " of history ";
+
+void read_export_version(std::string_view text, const std::string& file_name,
+                         schema::InventorySpec& spec) {
+  const size_t marker_index = text.find(kExportMarker);
+  if (marker_index == std::string_view::npos) {
+    return;
+  }
+  text.remove_prefix(marker_index + kExportMarker.size());
+  const std::pair<absl::string_view, absl::string_view> fields =
+      absl::StrSplit(absl::string_view(text.data(), std::min(text.find('\n'), text.size())),
+                     std::string(kHistorySeparator));
+  uint64_t revision = 0;
+  uint64_t history_id = 0;
+  if (!absl::SimpleAtoi(fields.first, &revision) ||
+      !absl::SimpleHexAtoi(fields.second, &history_id)) {
+    throw common::InputError(fmt::format(
+        "{}: the line '# exported at' must end in 'revision NUMBER of history ID'", file_name));
+  }
+  spec.mutable_version()->set_revision(revision);
+  spec.mutable_version()->set_history_id(history_id);
+}
 
 void read_host(TomlReader& table, schema::Host& host) {
   host.set_name(table.get<std::string>("name"));
@@ -187,6 +213,7 @@ InventoryFile parse_inventory(std::string_view text, const std::string& file_nam
   read_entries("network", [&](TomlReader& table) { read_network(table, *spec.add_networks()); });
   read_entries("vm", [&](TomlReader& table) { read_vm(table, *spec.add_vms()); });
   root.reject_unknown_keys();
+  read_export_version(text, file_name, spec);
 
   try {
     plan_change(Inventory(), edit, 1);
@@ -199,7 +226,12 @@ InventoryFile parse_inventory(std::string_view text, const std::string& file_nam
 }
 
 std::string format_inventory(const schema::InventorySpec& spec) {
-  std::string text = fmt::format("version = {}\n", kFileVersion);
+  std::string text = fmt::format("version = {}", kFileVersion);
+  if (spec.has_version()) {
+    text += fmt::format("{}{}{}{:016x}", kExportMarker, spec.version().revision(),
+                        kHistorySeparator, spec.version().history_id());
+  }
+  text += "\n";
   for (const schema::Host& host : spec.hosts()) {
     append_host(text, host);
   }

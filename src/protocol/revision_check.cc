@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 /// After the first confirmation, the other witnesses get its round trip again and this margin.
 constexpr Duration kObjectionMargin = 5ms;
 constexpr Duration kSilenceTimeout = 300ms;
+constexpr Duration kControllerRetryInterval = 100ms;
 constexpr Duration kPollInterval = 200ms;
 
 }  // namespace
@@ -17,6 +18,7 @@ constexpr Duration kPollInterval = 200ms;
 void RevisionCheck::set_tables(const schema::WitnessList& list, wire::Ipv4Address own_address,
                                uint64_t revision) {
   revision_ = reported_revision_ = revision;
+  controller_asked_at_ = kDistantPast;
   witnesses_ = list_other_witnesses(list, own_address);
   if (std::exchange(has_objection_, false)) {
     started_at_ = kNever;
@@ -77,6 +79,14 @@ void RevisionCheck::on_answer(wire::Ipv4Address witness, uint64_t required_revis
   pending_witnesses_.erase(witness);
   has_objection_ |= required_revision > revision_;
   first_confirmation_at_ = std::min(first_confirmation_at_, now);
+}
+
+void RevisionCheck::ask_controller(Time now) {
+  if (on_controller_query && (controller_asked_at_ <= controller_confirmed_at_ ||
+                              now - kControllerRetryInterval >= controller_asked_at_)) {
+    controller_asked_at_ = now;
+    on_controller_query(now);
+  }
 }
 
 std::optional<unsigned> RevisionCheck::start_poll(Time now) {

@@ -7,7 +7,8 @@
 
 namespace overlay::protocol {
 
-/// Asks the witnesses of a live host, on demand, whether it has missed a change to its tables.
+/// Asks the witnesses of a live host or a controller, on demand, whether it has missed a change to
+/// its tables.
 class RevisionCheck {
  public:
   /// Call after every table update.
@@ -22,6 +23,17 @@ class RevisionCheck {
   std::optional<unsigned> advance_time(Time now);
   void on_answer(wire::Ipv4Address witness, uint64_t required_revision, Time now);
 
+  /// Witnesses can lag as well, and a controller cannot. Call it until
+  /// get_controller_confirmed_at() has reached the time of interest.
+  void ask_controller(Time now);
+  /// Must lead to on_controller_answer() with the same time, if a controller is in reach.
+  std::function<void(Time)> on_controller_query;
+  /// The tables have every change that had committed at `query_time`.
+  void on_controller_answer(Time query_time) {
+    controller_confirmed_at_ = std::max(controller_confirmed_at_, query_time);
+  }
+  Time get_controller_confirmed_at() const { return controller_confirmed_at_; }
+
   /// Asks all witnesses at intervals until `end_time`, in order to hear of taken addresses.
   void extend_polling(Time end_time) { polling_end_ = end_time; }
   /// Returns the attempt's number if get_witnesses() must be asked now.
@@ -31,6 +43,7 @@ class RevisionCheck {
                           std::span<const schema::TakenAddress> addresses);
   std::function<void(const schema::TakenAddress&)> on_address_taken;
 
+  uint64_t get_revision() const { return revision_; }
   Time get_deadline() const;
   Time get_poll_deadline() const { return poll_at_ < polling_end_ ? poll_at_ : kNever; }
   const std::set<wire::Ipv4Address>& get_witnesses() const { return witnesses_; }
@@ -50,6 +63,8 @@ class RevisionCheck {
   Time requested_at_ = kDistantPast;
   Time expires_at_ = kDistantPast;
   Time confirmed_at_ = kDistantPast;
+  Time controller_asked_at_ = kDistantPast;
+  Time controller_confirmed_at_ = kDistantPast;
   /// The tables or the witnesses have shown every address that was taken up to this revision.
   uint64_t reported_revision_ = 0;
   Time polling_end_ = kDistantPast;

@@ -65,8 +65,7 @@ EtcdClient::EtcdClient(const std::vector<std::string>& endpoints,
   for (const std::string& endpoint : endpoints) {
     const auto channel = grpc::CreateCustomChannel(endpoint, credentials, arguments);
     members_.push_back({endpoint, channel, etcd::KV::NewStub(channel),
-                        etcd::Watch::NewStub(channel), etcd::Lease::NewStub(channel),
-                        etcd::Maintenance::NewStub(channel)});
+                        etcd::Watch::NewStub(channel), etcd::Lease::NewStub(channel)});
   }
 }
 
@@ -87,6 +86,9 @@ void EtcdClient::call_member(
     require_leader(context);
     const grpc::Status status = call(members_[index], context);
     if (status.ok()) {
+      lock.lock();
+      const auto now = std::chrono::steady_clock::now();
+      outage_count_ += now - std::exchange(success_time_, now) >= kMinOutageDuration ? 1 : 0;
       return;
     }
     error = fmt::format("etcd member {}: {}", members_[index].endpoint, status.error_message());
@@ -122,34 +124,6 @@ void EtcdClient::compact_history(int64_t revision) {
     const bool is_already_compacted = status.error_code() == grpc::OUT_OF_RANGE;
     return is_already_compacted ? grpc::Status::OK : status;
   });
-}
-
-std::optional<IndexOffset> EtcdClient::measure_index_offset(const std::string& key) {
-  etcd::TxnRequest read;
-  *read.add_success() = make_range(key);
-  etcd::TxnResponse earlier_read;
-  etcd::StatusResponse member_status;
-  bool is_denied = false;
-  // The read makes the member catch up, so both calls must go to the same one.
-  call_member([&](Member& member, grpc::ClientContext& context) {
-    grpc::Status status = member.key_values->Txn(&context, read, &earlier_read);
-    if (!status.ok()) {
-      return status;
-    }
-    grpc::ClientContext status_context;
-    status_context.set_deadline(context.deadline());
-    status = member.maintenance->Status(&status_context, {}, &member_status);
-    // An error that etcd does not map to a gRPC code, as of authorization, arrives as UNKNOWN.
-    is_denied =
-        status.error_code() == grpc::PERMISSION_DENIED || status.error_code() == grpc::UNKNOWN;
-    return is_denied ? grpc::Status::OK : status;
-  });
-  if (is_denied) {
-    return std::nullopt;
-  }
-  const int64_t raft_index = member_status.raft_index();
-  return IndexOffset{.lower_bound = raft_index - run_transaction(read).header().revision(),
-                     .upper_bound = raft_index - earlier_read.header().revision()};
 }
 
 int64_t EtcdClient::grant_lease(std::chrono::seconds time_to_live) {

@@ -2,10 +2,10 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <mutex>
-#include <optional>
 #include <set>
 #include <stdexcept>
 #include <stop_token>
@@ -35,12 +35,8 @@ etcd::RequestOp make_put(const std::string& key, std::string value, int64_t leas
 etcd::RequestOp make_range(const std::string& key, const std::string& range_end = {});
 etcd::RequestOp make_delete(const std::string& key, const std::string& range_end = {});
 
-/// Bounds on the Raft index less the revision. Each revision takes a Raft entry, so the difference
-/// never falls, except that a snapshot restore keeps the revision and starts a new Raft log.
-struct IndexOffset {
-  int64_t lower_bound = 0;
-  int64_t upper_bound = 0;
-};
+/// Nobody can change the store, and then restore it, in less time.
+inline constexpr std::chrono::seconds kMinOutageDuration{3};
 
 /// Sends each request to one member, and moves on to the next member after a failure. Thread-safe.
 /// Every call throws StoreUnavailable if it fails.
@@ -52,8 +48,8 @@ class EtcdClient {
   /// Linearizable. Tries each member once, so `request` must be safe to repeat.
   etcd::TxnResponse run_transaction(const etcd::TxnRequest& request);
   void compact_history(int64_t revision);
-  /// Empty if etcd denies this client its status. `key` is any key that the client may read.
-  std::optional<IndexOffset> measure_index_offset(const std::string& key);
+  /// How often a request has succeeded after none had for kMinOutageDuration.
+  uint64_t get_outage_count() const { return outage_count_; }
 
   int64_t grant_lease(std::chrono::seconds time_to_live);
   /// Returns false if the lease has expired.
@@ -72,13 +68,14 @@ class EtcdClient {
     std::unique_ptr<etcd::KV::Stub> key_values;
     std::unique_ptr<etcd::Watch::Stub> watches;
     std::unique_ptr<etcd::Lease::Stub> leases;
-    std::unique_ptr<etcd::Maintenance::Stub> maintenance;
   };
 
   void call_member(const std::function<grpc::Status(Member&, grpc::ClientContext&)>& call);
 
   std::vector<Member> members_;
   std::mutex mutex_;
+  std::chrono::steady_clock::time_point success_time_;
+  std::atomic<uint64_t> outage_count_ = 0;
   size_t member_index_ = 0;
   std::set<grpc::ClientContext*> watch_contexts_;
 };

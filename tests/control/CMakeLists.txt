@@ -11,7 +11,7 @@ set_target_properties(change_load mock_fleet
   PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 
 foreach(topic access capacity contract dashboard diagnosis edit_batch etcd_client exempt faults
-    inventory lost_changes path_findings recovery releases restore scale snapshot stages waits waves)
+    inventory lost_changes path_findings recovery releases repeated_edits restore scale snapshot stages waits waves)
   add_test(NAME control_${topic}_test COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
     ${CMAKE_CURRENT_SOURCE_DIR}/test_${topic}.py)
   set_tests_properties(control_${topic}_test PROPERTIES LABELS system PROCESSORS 1 TIMEOUT 400

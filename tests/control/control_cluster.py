@@ -2,6 +2,7 @@
 import itertools
 import json
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -34,6 +35,10 @@ def format_inventory(hosts=(), networks=(), vms=()):
         f"[[{kind}]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in entry.items())
         for kind, entries in [("host", hosts), ("network", networks), ("vm", vms)]
         for entry in entries)
+
+
+def remove_export_marker(text):
+    return re.sub("# exported at .*\n", "", text)
 
 
 def make_fleet_inventory(host_count):
@@ -160,6 +165,10 @@ class Cluster:
 
     def read_json(self, *arguments, **options):
         return json.loads(self.run_ctl(*arguments, "--json", **options).splitlines()[0])
+
+    def export_entries(self):
+        """An export without its revision, so that `apply` lets it undo later edits."""
+        return remove_export_marker(self.run_ctl("export"))
 
     def get_status(self, **options):
         return self.read_json("status", **options)

@@ -28,6 +28,29 @@ TEST_F(InventoryEditTest, AdoptionSurvivesAFileAndEndsWhenTheHostBecomesUnmanage
   EXPECT_FALSE(inventory_.find_host("a")->host.has_adoption());
 }
 
+TEST_F(InventoryEditTest, AVmKeepsItsIdUnderANewAddressANewNameAndAMove) {
+  const uint64_t vm_id = inventory_.find_vm("r2")->id();
+  EXPECT_NE(vm_id, inventory_.find_vm("r1")->id());
+  std::string text = absl::StrReplaceAll(kSampleInventory, {{"020000000002", "020000000003"}});
+  replace_inventory(text);
+  replace_inventory(absl::StrReplaceAll(text, {{"r2", "r3"}}));
+  apply_edit("move_vm { name: 'r3' host: 'c' is_cold: true }");
+  EXPECT_EQ(inventory_.find_vm("r3")->id(), vm_id);
+}
+
+TEST_F(InventoryEditTest, ALaterVmWithTheNameOrTheAddressOfAnotherHasANewId) {
+  const uint64_t vm_id = inventory_.find_vm("r2")->id();
+  replace_inventory(absl::StrReplaceAll(
+      kSampleInventory,
+      {{"{ name = \"r2\"",
+        "{ name = 'r2', network = 'red', host = 'b', mac = '020000000003' }, { name = 'r3'"}}));
+  EXPECT_EQ(inventory_.find_vm("r3")->id(), vm_id);
+  EXPECT_NE(inventory_.find_vm("r2")->id(), vm_id);
+  apply_edit("remove_vm: 'r3'");
+  replace_inventory(absl::StrReplaceAll(kSampleInventory, {{"r2", "r4"}}));
+  EXPECT_NE(inventory_.find_vm("r4")->id(), vm_id);
+}
+
 TEST_F(InventoryEditTest, ChangedHostInAFileStartsAMoveAndTheSameFileKeepsIt) {
   const std::string moved =
       absl::StrReplaceAll(kSampleInventory, {{"host = \"b\"", "host = \"c\""}});

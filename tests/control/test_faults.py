@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from control_cluster import wait_until
+from control_cluster import remove_export_marker, wait_until
 from mock_host import STAGES, open_channel
 from schema import operator_api_pb2
 from tcp_relay import TcpRelay
@@ -163,7 +163,7 @@ def test_restored_backup_stops_the_rollout_and_withholds_old_tables(cluster, res
 
     cluster.run_ctl("apply", current_inventory, "--wait")
     assert cluster.get_status()["moving_vms"] == []
-    assert cluster.run_ctl("export") == current_inventory.read_text()
+    assert cluster.export_entries() == remove_export_marker(current_inventory.read_text())
     cluster.run_ctl("rollback", "legacy", "--wait")
 
 

@@ -46,7 +46,7 @@ def test_limits_reach_the_host_and_survive_an_export(cluster, tmp_path):
     cluster.run_ctl(*ADD_VM, "--rate-limit-mbit", 500, "--wait")
     cluster.run_ctl("vm", "set", "new", "--broadcast-limit-fps", 20, "--wait")
     assert get_limits() == (500, 20)
-    (tmp_path / "inventory.toml").write_text(cluster.run_ctl("export"))
+    (tmp_path / "inventory.toml").write_text(cluster.export_entries())
     cluster.run_ctl("vm", "set", "new", "--rate-limit-mbit", 0, "--wait")
     assert get_limits() == (0, 20)
     cluster.run_ctl("apply", tmp_path / "inventory.toml", "--wait")
@@ -72,7 +72,7 @@ def test_extra_addresses_are_validated_and_survive_an_export(cluster, tmp_path):
     expect_error("is the mac of vm 'other'", "add", "other", "--network", "pair", "--host", "h3",
                  "--mac", "02:00:00:00:00:bb")
     expect_error("not a unicast address", "set", "p2", "--extra-macs", "01:00:5e:00:00:12")
-    (tmp_path / "inventory.toml").write_text(cluster.run_ctl("export"))
+    (tmp_path / "inventory.toml").write_text(cluster.export_entries())
     cluster.run_ctl("vm", "set", "new", "--extra-macs", "none", "--gateway", "false", "--wait")
     assert get_addresses() == ([], False)
     cluster.run_ctl("apply", tmp_path / "inventory.toml", "--wait")

@@ -4,7 +4,7 @@ import time
 
 import grpc
 import pytest
-from control_cluster import wait_until
+from control_cluster import remove_export_marker, wait_until
 from mock_host import GENEVE
 from tcp_relay import TcpRelay
 
@@ -106,7 +106,7 @@ def test_checkpoint_deletes_the_chunks_that_it_replaces(cluster):
     inventory = cluster.run_ctl("export")
     stop_hosts_and_controllers(cluster)
     start_controllers(cluster)
-    assert cluster.run_ctl("export") == inventory
+    assert cluster.run_ctl("export", "--stale") == inventory
 
 
 @pytest.mark.parametrize("change_count", [1, 5])
@@ -196,7 +196,7 @@ def test_export_ends_a_restore_across_an_exemption_and_finalize(cluster):
     wait_until(lambda: cluster.get_status()["is_finalized"])
     cluster.run_ctl("apply", current_inventory, "--wait")
     cluster.run_ctl("wait")
-    assert cluster.run_ctl("export") == current_inventory.read_text()
+    assert cluster.export_entries() == remove_export_marker(current_inventory.read_text())
     assert set(cluster.get_stages().values()) == {"contracted"}
 
 

@@ -1,4 +1,4 @@
-"""Replicas that start on a restored snapshot, where no host reveals a lost change."""
+"""Replicas that start on a store that may be restored, where no host reveals a lost change."""
 import shutil
 import time
 
@@ -16,7 +16,7 @@ def restart_on_snapshot(cluster, *host_names):
 
 
 @pytest.mark.parametrize("is_evicted", [False, True])
-def test_export_from_a_snapshot_needs_every_host_once(cluster, is_evicted):
+def test_export_from_a_snapshot_needs_every_host(cluster, is_evicted):
     cluster.save_backup()
     restart_on_snapshot(cluster, "h1", "h2", "h3")
     wait_until(lambda: "(h4) may hold" in cluster.run_ctl("export", status=3))
@@ -26,11 +26,29 @@ def test_export_from_a_snapshot_needs_every_host_once(cluster, is_evicted):
     else:
         start_hosts(cluster, "h4")
     for controller in cluster.controllers:
-        wait_until(lambda: "has rejoined or left" in controller.log_path.read_text())
+        wait_until(lambda: "no longer in doubt" in controller.log_path.read_text())
     cluster.run_ctl("export")
+
+
+def test_start_without_a_restore_waits_until_the_store_is_confirmed(cluster):
     stop_hosts_and_controllers(cluster)
     start_controllers(cluster)
-    cluster.run_ctl("export")
+    start_hosts(cluster, "h1", "h2", "h3")
+    assert "(h4) may hold" in cluster.run_ctl("export", status=3)
+    assert cluster.get_status()["awaited_hosts"] == ["h4"]
+    assert "run overlayctl confirm-store" in cluster.run_ctl("status")
+    cluster.run_ctl("confirm-store")
+    for controller in cluster.controllers:
+        cluster.run_ctl("export", controllers=[controller])
+
+
+def test_running_replica_vouches_for_the_store_to_one_that_restarts(cluster):
+    cluster.hosts["h4"].stop()
+    for controller in cluster.controllers:
+        controller.kill()
+        controller.start()
+        cluster.run_ctl("export", controllers=[controller])
+        cluster.run_ctl("network", "add", "new", "--vni", 3, controllers=[controller])
 
 
 @pytest.mark.parametrize("has_command", [False, True])
@@ -134,6 +152,7 @@ def test_state_directory_tells_a_copied_store_from_an_intact_one(cluster, is_res
     for _ in range(2):
         controller.start()
         cluster.wait_for_store()
+        cluster.run_ctl("confirm-store", controllers=[controller])
         output = cluster.run_ctl("export", controllers=[controller], status=3 if is_restored else 0)
         assert ("older than the hosts' tables" if is_restored else "66") in output
         controller.kill()
@@ -146,7 +165,7 @@ def test_new_network_needs_every_host_of_a_snapshot(cluster):
     assert "another network with VNI 3" in cluster.run_ctl(*command, "--timeout", 2, status=3)
     start_hosts(cluster, "h4")
     for controller in cluster.controllers:
-        wait_until(lambda: "has rejoined or left" in controller.log_path.read_text())
+        wait_until(lambda: "no longer in doubt" in controller.log_path.read_text())
     cluster.run_ctl(*command)
 
 

@@ -151,6 +151,17 @@ def test_stopped_hosts_become_unmanaged_during_a_rollback(cluster, stage):
     assert "detect-restore" not in cluster.get_audit_actions()
 
 
+def test_failure_that_is_reported_after_the_bake_time_stops_the_next_wave(cluster):
+    report_baseline(cluster, cluster.hosts["h2"])
+    cluster.run_ctl("rollout", "start", "--canary", 1, "--bake", "20s", "--skip-preflight")
+    wait_until(lambda: cluster.get_status()["rollout"]["baked_ms"] >= 19000)
+    # The bake time ends within 1 s, and a host reports once a second.
+    time.sleep(2)
+    cluster.hosts["h2"].send_telemetry(peers=[{"address": 1, "is_fallback": True}])
+    wait_until(lambda: cluster.get_status()["rollout"]["state"] == "paused")
+    assert cluster.get_status()["rollout"]["wave_number"] == 1
+
+
 def lower_target_for_hand_back(cluster, name):
     """Sends the request of `overlay-adopt hand-back`."""
     request = api.ChangeRequest(request_id=time.monotonic_ns(), set_stage={

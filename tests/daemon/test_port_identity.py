@@ -96,6 +96,7 @@ def test_address_of_a_removed_vm_is_not_reserved_for_its_running_guest(fleet, vh
         publish_tables(fleet)
         restart_daemon(vhost_host)
         vm.name = "successor"
+        vm.id = 7
         fleet.controller.tables.vms.append(vm)
         publish_tables(fleet)
         assert not guest.is_served(old_path)

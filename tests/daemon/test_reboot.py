@@ -276,23 +276,19 @@ def test_retirement_that_no_controller_has_recorded_survives_a_reboot(fleet):
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
-def test_only_a_restored_file_with_an_unmanaged_peer_needs_a_controller(fleet, is_restored):
+def test_rebooted_host_with_an_unmanaged_peer_needs_a_controller(fleet, is_restored):
     first, _ = start_witnesses(fleet, 2)
     tables = fleet.controller.tables
     peer = tables.hosts.add(name="kernel", address=first.address + 100, unmanaged=True)
     tables.vms.add(name="kernel-vm", vni=VNI, mac=0x0200000000FF, host_address=peer.address)
     publish_change(fleet, [first])
     fleet.controller.stop_replicas()
+    first.cut_power()
     if is_restored:
-        first.cut_power()
-        # Exceeds the resolution of the kernel's file timestamps.
-        time.sleep(0.02)
         backup = first.state_path.read_bytes()
         first.state_path.unlink()
         first.state_path.write_bytes(backup)
-        first.process = first.launch_process()
-        assert_waiting(first, "is from a restored state file")
-        fleet.controller.start_replica(ENDPOINTS[0])
-    else:
-        reboot_host(first)
+    first.process = first.launch_process()
+    assert_waiting(first, "is from an earlier boot, and has an unmanaged peer")
+    fleet.controller.start_replica(ENDPOINTS[0])
     first.process.wait_until_ready()

@@ -365,7 +365,17 @@ class GatewayWithoutAliases : public Aliases {
     }
   }
 
+  protocol::RevisionCheck& get_revision_check() {
+    return fleet.get_engine(kClientHost).get_witnesses().get_revision_check();
+  }
+
+  /// The controller answers kClientHost only while that has the latest revision.
   void unmanage_router() {
+    get_revision_check().on_controller_query = [this](protocol::Time time) {
+      if (has_controller && get_revision_check().get_revision() == revision) {
+        get_revision_check().on_controller_answer(time);
+      }
+    };
     fleet.apply_tables(make_host_update(kRouterHost, /*is_unmanaged=*/true, ++revision));
     fleet.advance(6s);
   }
@@ -387,6 +397,7 @@ class GatewayWithoutAliases : public Aliases {
   }
 
   static constexpr MacAddress kNewVmMac = 0x02BBBBBBBBBB;
+  bool has_controller = true;
 };
 
 INSTANTIATE_TEST_SUITE_P(Formats, GatewayWithoutAliases, ::testing::Values(STAGE_LEGACY));
@@ -515,11 +526,22 @@ TEST_P(GatewayWithoutAliases, IdleAddressesMakeRoomForNewOnes) {
   EXPECT_EQ(client.received_frames.size(), kAddressCount);
 }
 
-TEST_P(GatewayWithoutAliases, WithSilentWitnessesAControllerIsNeeded) {
+TEST_P(GatewayWithoutAliases, WitnessesCannotConfirmANewAddressOfAnUnmanagedSender) {
   unmanage_router();
+  EXPECT_EQ(count_frames_from(kUnlistedMac), 2);
+  has_controller = false;
+  EXPECT_EQ(count_frames_from(kUnlistedMac), 2);
+  const Buffer frame = inject_frame(kUnlistedMac + 1);
+  fleet.advance(1s);
+  EXPECT_THAT(collect_receivers(frame), IsEmpty());
+  has_controller = true;
+  fleet.advance(200ms);
+  EXPECT_THAT(collect_receivers(frame), ElementsAre(&client));
+}
+
+TEST_P(GatewayWithoutAliases, WithSilentWitnessesAControllerIsNeeded) {
   fleet.get_host(kSpareHost).is_paused = true;
-  protocol::RevisionCheck& check =
-      fleet.get_engine(kClientHost).get_witnesses().get_revision_check();
+  protocol::RevisionCheck& check = get_revision_check();
   check.set_has_controller(false);
   const Buffer frame = inject_frame(kUnlistedMac);
   fleet.advance(1s);

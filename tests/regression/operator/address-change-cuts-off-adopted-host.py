@@ -3,6 +3,7 @@
 
 --control takes the same steps and keeps the address.
 """
+import re
 import time
 
 from adopted_fleet import get_guest, run_adopt, run_on_host, start_kernel_fleet
@@ -15,7 +16,8 @@ def test_address_change(fleet):
         fleet.start_daemon(index)
         run_adopt(fleet, index, "take-over")
     old_address, new_address = get_address(1), get_address(1 if IS_CONTROL else 11)
-    fleet.inventory_file.write_text(fleet.run_ctl("export").stdout)
+    # The file is meant to undo the eviction.
+    fleet.inventory_file.write_text(re.sub("# exported at .*", "", fleet.run_ctl("export").stdout))
     fleet.run_ctl("evict", "h1", "--wait")
     fleet.stop_daemon(1)
     run_on_host(1, f"""ip address delete {old_address}/24 dev eth0

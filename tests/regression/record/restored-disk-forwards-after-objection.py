@@ -1,9 +1,9 @@
 #!/usr/bin/env -S python3 -B
-"""A host on a restored disk must stop sending to an unmanaged peer once a witness objects.
+"""A host on a restored disk must send nothing to an unmanaged peer, whatever witnesses say.
 
 Network red is removed and blue reuses its VNI. While the controller is down, h0 and h1 reboot on
-disks from before that. For 2 s they reach the unmanaged h3 but not h2, which is current. Frames of
-red count from 350 ms after that, or with --any from the start. --control has no partition.
+disks from before that. For 2 s they reach the unmanaged h3 but not h2, which is current. Every
+frame of red counts. --control has no partition.
 
 The state files get their earlier inodes back, as in a disk image, or with --files only their
 earlier content.
@@ -14,8 +14,8 @@ import socket
 import sys
 import time
 
-from cluster import (BROADCAST, CLONE_NEWNET, LIBC, MAGIC, Cluster, Guest, SetupError, get_time,
-                     run_isolated, start_thread)
+from cluster import (BROADCAST, CLONE_NEWNET, LIBC, MAGIC, Cluster, Guest, get_time, run_isolated,
+                     start_thread)
 
 
 class MixedCluster(Cluster):
@@ -75,10 +75,7 @@ def main():
         cluster.remove_rule(rule)
     reach_time = get_time()
     time.sleep(2)
-    if "--any" not in sys.argv and not is_control and not arrival_times:
-        raise SetupError("h0 sent no frame from its restored tables")
-    start_time = 0 if "--any" in sys.argv else reach_time + 0.35
-    leak_count = sum(arrival_time > start_time for arrival_time in arrival_times)
+    leak_count = len(arrival_times)
     print(f"{'FAILED' if leak_count else 'PASSED'}: blue's host got {leak_count} frames of red, "
           f"the last {(max(arrival_times, default=reach_time) - reach_time) * 1000:.0f} ms after "
           "a current witness was in reach")
