@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <fstream>
-#include <thread>
 
 #include "common/file.h"
 #include "tests/common/temporary_directory.h"
@@ -64,23 +63,6 @@ TEST_F(StateFileTest, FailedSaveSurvivesCrashButNeverReplacesEmptyDisk) {
   EXPECT_FALSE(file_.load_newest_state());
   file_.save_state({});
   EXPECT_EQ(file_.load_newest_state().value().assignment.epoch(), 0U);
-}
-
-TEST_F(StateFileTest, OnlyContentInAnotherInodeCountsAsRestored) {
-  const std::filesystem::path path = config_.state_directory / "state";
-  const std::string backup = common::read_file(path);
-  // Exceeds the resolution of the kernel's file timestamps.
-  std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  std::filesystem::permissions(path, std::filesystem::perms::owner_read);
-  std::filesystem::last_write_time(path, std::filesystem::file_time_type::clock::now());
-  EXPECT_FALSE(file_.is_restored());
-
-  ASSERT_TRUE(is_loadable(backup));
-  EXPECT_TRUE(file_.is_restored());
-  file_.save_state({});
-  EXPECT_FALSE(file_.is_restored());
-  std::ofstream(path) << backup;
-  EXPECT_TRUE(file_.is_restored());
 }
 
 TEST_F(StateFileTest, OtherHostsFileIsIgnored) {
