@@ -10,6 +10,8 @@ UNDERLAY_MTU = 1600
 PATH_DELAYS_US = (50, 300, 1000, 2000)
 STAGES = ("legacy", "expanded", "switched", "committed", "contracted")
 TENANT_VNIS = {"red": 100, "blue": 200}
+# The other tenant has the default, so that both kinds of frames share the paths.
+LOSS_REPAIR_NETWORK = "blue"
 FLOOD_VNI = 300
 FLOOD_SINK_COUNT = 32
 # Both tenants deny frames from a VM with the first tag to a VM with the second.
@@ -81,7 +83,8 @@ class Plan:
                   for host in self.hosts]
         tables += [f'[[network]]\nname = "{name}"\nvni = {vni}\nrules = [{{ action = "deny", '
                    f"source_tag = {DENIED_SOURCE_TAG}, "
-                   f"destination_tag = {DENIED_DESTINATION_TAG} }}]"
+                   f"destination_tag = {DENIED_DESTINATION_TAG} }}]\n"
+                   f"loss_repair = {json.dumps(name == LOSS_REPAIR_NETWORK)}"
                    for name, vni in TENANT_VNIS.items()]
         tables.append(f'[[network]]\nname = "flood"\nvni = {FLOOD_VNI}')
         sinks = [Vm(0, "flood", 2 + index, self.flooders[0].host, [])

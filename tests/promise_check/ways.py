@@ -3,7 +3,7 @@
 import itertools
 import math
 
-from plan import STAGES, UNDERLAY_MTU
+from plan import LOSS_REPAIR_NETWORK, STAGES, UNDERLAY_MTU
 
 SECOND_NS = 1_000_000_000
 RECOVERY_NS = SECOND_NS
@@ -17,6 +17,7 @@ RETIREMENT_NS = SECOND_NS
 SLOW_RETIREMENT_NS = 6 * SECOND_NS
 MTU_RISE_NS = 3 * SECOND_NS
 VXLAN_OVERHEAD = 50
+SEQUENCE_OPTION_SIZE = 12
 MAX_LOCAL_IP_SIZE = 9202
 CRASH_TYPES = ("kill", "reboot")
 OUTAGE_TYPES = (*CRASH_TYPES, "pause", "partition")
@@ -182,5 +183,8 @@ class Way:
             return MAX_LOCAL_IP_SIZE
         underlay_mtu = min((mtu for first, last, mtu in self._small_mtus
                             if first <= end_ns and start_ns <= last), default=UNDERLAY_MTU)
-        has_option = self._source.tags and has_overlap(self._geneve_intervals, start_ns, end_ns)
-        return underlay_mtu - VXLAN_OVERHEAD - (4 + 4 * len(self._source.tags) if has_option else 0)
+        options_size = 4 + 4 * len(self._source.tags) if self._source.tags else 0
+        if self._source.network == LOSS_REPAIR_NETWORK:
+            options_size += SEQUENCE_OPTION_SIZE
+        has_options = has_overlap(self._geneve_intervals, start_ns, end_ns)
+        return underlay_mtu - VXLAN_OVERHEAD - (options_size if has_options else 0)

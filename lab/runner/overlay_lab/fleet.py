@@ -86,7 +86,8 @@ class Fleet:
         for size in _draw_sizes(table.networks - table.spanning_networks, vm_count, generator):
             placements.append([slots.pop() for _ in range(size)])
         for index, placement in enumerate(placements):
-            network = Network(f"n{index}", FIRST_GENERATED_VNI + index)
+            network = Network(f"n{index}", FIRST_GENERATED_VNI + index,
+                              loss_repair=index < table.loss_repair_networks)
             enforces_policy = all(self.hosts[name].build != "stock" for name in placement)
             if (generator.random() < table.policy_share and enforces_policy
                     and index >= table.spanning_networks):

@@ -56,6 +56,7 @@ class FleetTable:
     vms: Annotated[int, Range(0, 200_000)] = 0
     networks: Annotated[int, Range(0, 200_000)] = 0
     spanning_networks: Annotated[int, Range(0, 100)] = 1
+    loss_repair_networks: Annotated[int, Range(0, 200_000)] = 0
     policy_share: Share = 0.1
     max_tags: Annotated[int, Range(0, MAX_TAG_COUNT)] = MAX_TAG_COUNT
     rack_size: Annotated[int, Range(1, 250)] = 4
