@@ -495,7 +495,8 @@ void Peer::run_protocol() {
   const bool is_waiting = has_held_frames() || needs_route_search();
   context_.counters[kFallbacks] +=
       session_.run_timers(context_.now, is_waiting, context_.budget) ? 1 : 0;
-  const Time repair_deadline = repair_sender_ != nullptr ? repair_sender_->send_repairs() : kNever;
+  const Time repair_deadline =
+      repair_sender_ != nullptr ? repair_sender_->send_repairs(backlog_) : kNever;
   select_paths();
   release_frames();
   if (lanes_.has_found_path()) {

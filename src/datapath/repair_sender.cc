@@ -18,6 +18,8 @@ constexpr double kAnsweredFramesPerSecond = 16384;
 constexpr Duration kMaxAnswerInterval = 150ms;
 /// Without a lease for this long, a request is refused.
 constexpr Duration kLeaseTimeout = 400ms;
+/// Younger frames may only wait for a marker or a probe.
+constexpr Duration kMinBacklogAge = 100ms;
 /// The pacing timer fires at most this often.
 constexpr Duration kPacingInterval = 200us;
 /// No frame in flight is further behind the next number. A boundary is moved up to this distance,
@@ -278,7 +280,12 @@ std::optional<Time> RepairSender::continue_answer(Answer& answer) {
   return resume_time;
 }
 
-Time RepairSender::send_repairs() {
+Time RepairSender::send_repairs(const Backlog& backlog) {
+  for (uint8_t lane = 0; lane < wire::kLaneCount && budget_.is_stopped(context_.now); ++lane) {
+    if (backlog.holds_earlier_frame(lane, context_.now - kMinBacklogAge)) {
+      budget_.on_backlog(context_.now);
+    }
+  }
   for (; !answers_.empty(); answers_.pop_front()) {
     Answer& answer = answers_.front();
     if (const std::optional<Time> resume_time = continue_answer(answer)) {

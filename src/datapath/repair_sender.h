@@ -9,6 +9,7 @@
 
 namespace overlay::datapath {
 
+class Backlog;
 class HeldFrameCodec;
 class Tables;
 
@@ -50,7 +51,7 @@ class RepairSender {
   /// Queues the answer, for send_repairs(). `request` is for this sender's stream.
   void on_request(paths::Retransmission request);
   /// Returns when to call it again.
-  protocol::Time send_repairs();
+  protocol::Time send_repairs(const Backlog& backlog);
 
   void save(state::RepairSender& saved, HeldFrameCodec& codec) const;
   void restore(const state::RepairSender& saved, const HeldFrameCodec& codec);

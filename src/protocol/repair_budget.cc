@@ -81,6 +81,12 @@ void RepairBudget::on_loss(size_t byte_count, Time sent_at, Time now) {
   }
 }
 
+void RepairBudget::on_backlog(Time now) {
+  if (is_stopped(now)) {
+    advance_time(stopped_until_, now + kDelayStopDuration);
+  }
+}
+
 void RepairBudget::stop_repairs(Time until) {
   stopped_until_ = until;
   congested_until_ = until + kMaxCongestionDuration;

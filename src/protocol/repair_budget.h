@@ -21,6 +21,9 @@ class RepairBudget {
   /// `sent_at`. This may stop the repairs.
   void on_loss(size_t byte_count, Time sent_at, Time now);
 
+  /// A backlog probes for the link's capacity and needs to see its losses, so it prolongs a stop.
+  void on_backlog(Time now);
+
   /// The earliest time for the next repair.
   Time get_send_time() const { return paced_until_; }
   void on_repair_sent(size_t size, Time now);
