@@ -157,7 +157,7 @@ std::optional<SyncResult> Agent::apply_tables() {
     }
     watched_macs_.insert(network.awaiting_macs.begin(), network.awaiting_macs.end());
   }
-  const std::optional<SyncResult> result = sync_.apply_view(view);
+  std::optional<SyncResult> result = sync_.apply_view(view);
   if (!result) {
     return result;
   }

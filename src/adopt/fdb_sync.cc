@@ -8,7 +8,6 @@
 
 #include <algorithm>
 #include <array>
-#include <ranges>
 
 #include "adopt/preconditions.h"
 #include "bridge/port_identity.h"
@@ -282,7 +281,9 @@ class NetworkPlanner {
   void plan_flood_list() {
     std::set<uint32_t> addresses;
     for (const auto* hosts : {&view_.remote_address_by_mac, &view_.next_address_by_mac}) {
-      std::ranges::copy(*hosts | std::views::values, std::inserter(addresses, addresses.end()));
+      for (const auto& [mac, address] : *hosts) {
+        addresses.insert(address);
+      }
     }
     bool has_group = false;
     std::vector<FdbChange> removals;

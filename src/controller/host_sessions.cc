@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "controller/host_admission.h"
 #include "inventory/validation.h"
 #include "protocol/generation.h"
@@ -256,8 +254,12 @@ std::vector<HostSessions::Acknowledgement> HostSessions::list_acknowledgements()
       entry.is_single_run |= hello.agent_mode() == schema::AGENT_MODE_SINGLE_RUN;
     }
   }
-  const auto entries = by_host | std::views::values;
-  return {entries.begin(), entries.end()};
+  std::vector<Acknowledgement> entries;
+  entries.reserve(by_host.size());
+  for (auto& [name, entry] : by_host) {
+    entries.push_back(std::move(entry));
+  }
+  return entries;
 }
 
 void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys) {
