@@ -115,10 +115,11 @@ grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
                         common::format_ipv4(entry->host.address()),
                         common::format_ipv4(hello.address()))};
   }
-  if (std::string refusal = describe_host_refusal(hello.software_version()); !refusal.empty()) {
+  if (const std::string refusal = describe_host_refusal(hello.software_version());
+      !refusal.empty()) {
     record_refused_version(hello, decision);
     // FAILED_PRECONDITION would end that overlayd, and cut off its VMs.
-    return {grpc::UNIMPLEMENTED, std::move(refusal)};
+    return {grpc::UNIMPLEMENTED, refusal};
   }
   if (decision.lost_revision == 0) {
     if (grpc::Status status = check_exempt_peers(state, hello); !status.ok()) {

@@ -125,9 +125,9 @@ void wait_for_rejoins(Replica& replica, const std::function<bool(const FleetStat
 
 /// Spares a request the refusal that would last only until the running hosts have rejoined.
 void wait_for_awaited_hosts(const Replica& replica, const grpc::ServerContext& context) {
-  const Clock::time_point deadline = std::min(replica.get_rejoin_deadline() + kConfirmationMargin,
-                                              get_change_deadline(context) - kAnswerMargin);
-  while (Clock::now() < deadline && !replica.get_awaited_hosts().empty()) {
+  const Clock::time_point deadline = get_change_deadline(context) - kAnswerMargin;
+  while (Clock::now() < std::min(deadline, replica.get_rejoin_deadline() + kConfirmationMargin) &&
+         !replica.get_awaited_hosts().empty()) {
     std::this_thread::sleep_for(kWaitPollInterval);
   }
 }

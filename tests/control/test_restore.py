@@ -46,6 +46,7 @@ def test_restarts_and_a_checkpoint_are_not_taken_for_a_restore(cluster):
         start_controllers(cluster)
         cluster.run_ctl("vm", "set-tags", "v1", tag, "--wait", "--skip-absent")
         cluster.run_ctl("stage", ["expanded", "switched"][tag % 2], "--hosts", "h1", "--wait")
+    cluster.run_ctl("confirm-store")
     for tag in range(9):
         apply_large_inventory(cluster, tag)
     wait_until(lambda: cluster.run_etcdctl("get", "/overlay/checkpoint", "--keys-only").count("\n"))
