@@ -11,14 +11,14 @@ from daemon import admin_pb2
 from daemon_fleet import TIMEOUT, VNI, wait_until
 from tap_guest import FrameStream
 
-# The new process's system calls, as (name, occurrence). One sendmsg call is a netlink request.
+# The new process's system calls, as (name, occurrence). Two sendmsg calls are netlink requests.
 STEPS = {
     "prepare": ("recvmsg", 1),
     "load": ("recvmsg", 2),
-    "freeze": ("sendmsg", 3),
+    "freeze": ("sendmsg", 4),
     "commit": ("rt_sigpending", 2),
-    "ready": ("sendmsg", 4),
-    "complete": ("sendmsg", 5),
+    "ready": ("sendmsg", 5),
+    "complete": ("sendmsg", 6),
 }
 
 
