@@ -32,6 +32,7 @@ In virtual time, `BacklogTest` has a queue of 256 packets. Release 0.4.0 overflo
 | Only the sample of the window's own request | That request waits for an earlier one's reply, and the queue is gone by then: 102 packets dropped. The largest sample counts |
 | Halving down to 8 frames | A route that got 29 ms longer looked like a queue. The floor is now 1,000 frames/s, and a delay of 500 ms becomes the new base |
 | A turn for each network, used or not | The turns that a full window refused always ended at the same network. A bulk flow in one lane then took every turn, and the quiet tenant waited 5.3 s |
+| Lost frames were put first by moving the whole queue behind them | With 43,000 frames that probably stalled the worker, whose guests then sent a burst: peaks of 630 to 690 Mbit/s over 10 ms. With three fleets on four CPUs, two of three runs failed, and lost 44 and 60 probes. They are now inserted at the front, and three such runs passed, the one with `loss_repair` only just (17 of 20) |
 | No extension of the hold pool | It shrank to its base size while the backlog was still leaving, and evicted 440 frames |
 
 ## Cost

@@ -120,3 +120,16 @@ runtime record, and backlogs leave [in windows](lanes.md#releasing-a-backlog).
 | 9300063: a frame is 0.6 s overdue | A sender that had held frames for over 6 s made no lease request for 2 s after the faults ended. The cause is not traced, and the seed no longer shows it |
 | 8213485: a frame is 1 s overdue | The receiver was unmanaged, and restarted as a managed host. The VXLAN path answered no marker, and was [fenced only after 2 s](bugs/adoption-behind-filter-holds-frames.md) |
 | 8204847: a frame is 2.5 ms overdue, and 8215390: a signal is 1.9 s overdue | The first waited 17 ms just after its receiver's stage notices. Its seed no longer shows that. The second had [a round trip of 600 ms and a dead route](bugs/recovery-exceeds-deadline.md) |
+
+## After the quarantine and the paced backlog
+
+Seeds 3,000,000 to 3,049,999 had 9 failures. Two false suspicions came from frames that waited behind a gap, and two delays from a refused fence request that waited 20 ms. Both causes are fixed.
+Seed 3030133 is a [paused receiver that dies with a gap](bugs/paused-receiver-dies-with-gap.md). In 3043821, a backlog left at 32 frames a round trip, because its path was 151 ms slower than that of the requests.
+
+Seeds 5,000,000 to 5,049,999 then had 3. None lost, repeated or reordered a frame, and none is traced to its end:
+
+| Seed | Violation |
+|---|---|
+| 5018309 | A frame is 47 ms late after a handover and an adoption |
+| 5021374 | A large frame that waited in its receiver gets a suspected too-big event |
+| 5025633 | A frame is 305 ms late after a partition, a hand-back and an adoption |

@@ -110,10 +110,15 @@ void Backlog::append_frames(size_t lane, HoldQueue& frames) {
 
 void Backlog::add_lost_frames(size_t lane, HoldQueue& frames) {
   lanes_[lane].lost_before = context_.now;
-  for (auto& [vni, network] : lanes_[lane].networks) {
-    context_.hold_pool.append_frames(frames, network.queue);
+  std::vector<HeldFrame*> lost_frames;
+  while (!frames.empty()) {
+    lost_frames.push_back(context_.hold_pool.pop(frames));
   }
-  append_frames(lane, frames);
+  for (; !lost_frames.empty(); lost_frames.pop_back()) {
+    NetworkQueue& network = get_queue(lane, lost_frames.back()->owner.vni);
+    network.flows = network.sources = UINT64_MAX;
+    context_.hold_pool.push_front(network.queue, lost_frames.back());
+  }
 }
 
 bool Backlog::holds_earlier_frame(size_t lane, Time time) const {

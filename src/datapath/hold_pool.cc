@@ -72,11 +72,16 @@ void HoldPool::free(HeldFrame* frame) {
 }
 
 void HoldPool::push(HoldQueue& queue, HeldFrame* frame) {
-  link_to_queue(queue, frame);
+  link_to_queue(queue, frame, nullptr);
   link_to_share(frame);
   if (used_bytes_ > get_capacity(frame->enqueued_at)) {
     evict_frames();
   }
+}
+
+void HoldPool::push_front(HoldQueue& queue, HeldFrame* frame) {
+  link_to_queue(queue, frame, queue.head_);
+  link_to_share(frame);
 }
 
 void HoldPool::append_frames(HoldQueue& queue, HoldQueue& source) {
@@ -112,7 +117,7 @@ bool HoldPool::is_waiting_for_reachable_peer(VmKey owner, protocol::Time now) co
          now < share->second.frames.rbegin()->second->queue->reachable_until;
 }
 
-void HoldPool::link_to_queue(HoldQueue& queue, HeldFrame* frame) {
+void HoldPool::link_to_queue(HoldQueue& queue, HeldFrame* frame, HeldFrame* next) {
   if (queue.empty()) {
     queue.index_ = queues_.size();
     queues_.push_back(&queue);
@@ -125,8 +130,8 @@ void HoldPool::link_to_queue(HoldQueue& queue, HeldFrame* frame) {
     }
   }
   frame->queue = &queue;
-  frame->next = nullptr;
-  frame->previous = std::exchange(queue.tail_, frame);
+  frame->next = next;
+  frame->previous = std::exchange(next != nullptr ? next->previous : queue.tail_, frame);
   (frame->previous != nullptr ? frame->previous->next : queue.head_) = frame;
 }
 

@@ -127,6 +127,8 @@ class HoldPool {
 
   /// May evict frames from any queue.
   void push(HoldQueue& queue, HeldFrame* frame);
+  /// For a frame that pop() has returned. It evicts none.
+  void push_front(HoldQueue& queue, HeldFrame* frame);
   /// Moves all frames of `source` to the end of `queue`.
   void append_frames(HoldQueue& queue, HoldQueue& source);
   /// The caller passes the frame to push() or free().
@@ -145,7 +147,8 @@ class HoldPool {
   protocol::Time original_held_at = protocol::kNever;
 
  private:
-  void link_to_queue(HoldQueue& queue, HeldFrame* frame);
+  /// Inserts `frame` before `next`, or at the end if that is null.
+  void link_to_queue(HoldQueue& queue, HeldFrame* frame, HeldFrame* next);
   void link_to_share(HeldFrame* frame);
   HoldShare& select_victim();
   void evict_frames();
