@@ -24,3 +24,5 @@ Without GRO, the prototype kept the order. A receiver also skips gaps in overloa
 **Not tried:** masking the inner EtherType of numbered frames, which hides them from GRO but from every other VXLAN decoder too. Turning GRO off was [rejected earlier](../adoption-bridges.md#gro-and-offloads).
 
 **Tests:** `tests/regression/adoption/adopted-receiver-outage-loss.py`, an expected failure. `tests/regression/adoption/gro-keeps-flow-order.py` passes, and failed with the prototype.
+
+**Release 0.5.0:** no VXLAN frame has a number any more. The script's network has [loss repair](../loss-repair.md), which works in Geneve, its control.

@@ -14,3 +14,5 @@ In 12222619, the guest stalls during the wait instead, and the crash destroys it
 In 13001285 the receiver reboots 503 ms after it has read the frame. Seed 12221884 was listed here by mistake: its sender had the copy, and [refused to send it](replayed-messages-of-earlier-process.md).
 
 **Test:** `simulation_open_paused_receiver`, an expected failure.
+
+**Release 0.5.0:** only networks with [loss repair](../loss-repair.md) hold frames behind a gap. The seed no longer reaches this state, so `LossRepairTest.RebootOfAPausedReceiverLosesOnlyTheFramesOfItsGap` replaces it.

@@ -9,3 +9,5 @@ Status: fixed before any release had it. Severity 1. Found by an independent mod
 **Fix:** every segment names its frame's sequence number, and the hash covers the tunnel header too. Segments now serve only frames whose lease has ended.
 
 **Tests:** `RetransmissionTest.SegmentsOfTwoPacketsAreNotCombined`, `tests/regression/core/spliced-segments-cross-networks.py`.
+
+**Release 0.5.0:** [loss repair](../loss-repair.md) has no segments, because a repair waits for a lease. The unit test went with them. The script still drops two networks' repairs, and checks that neither reaches the other.

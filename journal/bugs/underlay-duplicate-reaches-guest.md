@@ -11,3 +11,5 @@ which may also be a late original of a skipped gap, or come from a sender whose 
 **Not tried:** a hash for each recently delivered number. Packets without numbers cannot be told from a guest's identical frames.
 
 **Test:** `tests/regression/adoption/underlay-duplicate-reaches-guest.py`, an expected failure.
+
+**Release 0.5.0:** [loss repair](../loss-repair.md) delivers each number once, so the duplicate reaches only guests of other networks, as with kernel VXLAN. The script shows that by default, and its control now duplicates the packet on a network with `loss_repair`.

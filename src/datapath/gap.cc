@@ -1,6 +1,6 @@
 #include "datapath/gap.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "protocol/path_messages.h"
 #include "protocol/state_fields.h"
@@ -24,8 +24,8 @@ void Gap::reset_stream(uint32_t stream_id, uint32_t next_number, bool is_synchro
 }
 
 protocol::Time Gap::get_oldest_time() const {
-  return std::ranges::min(
-      held_ | std::views::transform([](const auto& entry) { return entry.second.held_at; }));
+  const auto get_time = [](const auto& entry) { return entry.second.held_at; };
+  return get_time(*std::ranges::min_element(held_, {}, get_time));
 }
 
 uint32_t Gap::get_end_number() const {

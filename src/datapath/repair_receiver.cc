@@ -299,14 +299,14 @@ void RepairReceiver::on_end_message(const PathKey& key, const paths::Retransmiss
     context_.counters[kDuplicates] += gap.synchronize(end.first_number(), end.end_number());
   } else if (end.is_refused()) {
     gap.skip_all();
-  } else if (open->answered_until &&
-             get_sequence_distance(*open->answered_until, end.end_number()) <= 0) {
-    return;
-  } else if (get_sequence_distance(gap.get_next_number(), end.end_number()) > 0 &&
-             check_overflow()) {
-    // What this host's own uplink may have dropped again is requested again, until the timeout.
-    return;
   } else {
+    const bool is_outdated =
+        open->answered_until && get_sequence_distance(*open->answered_until, end.end_number()) <= 0;
+    // What this host's own uplink may have dropped again is requested again, until the timeout.
+    if (is_outdated ||
+        (get_sequence_distance(gap.get_next_number(), end.end_number()) > 0 && check_overflow())) {
+      return;
+    }
     open->answered_until = end.end_number();
     gap.skip_until(end.end_number());
   }

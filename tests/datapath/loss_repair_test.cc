@@ -168,6 +168,22 @@ TEST_F(LossRepairTest, RebootedReceiverDiscardsTheLateOriginalOfARepairedFrame) 
   }
 }
 
+TEST_F(LossRepairTest, RebootOfAPausedReceiverLosesOnlyTheFramesOfItsGap) {
+  send_dropped_frame();
+  send_frame();
+  sent_frames.resize(sent_frames.size() - 2);
+  fleet.advance(3ms);
+  fleet.get_host(1).is_paused = true;
+  fleet.advance(700ms);
+  fleet.get_host(1).inbox.clear();
+  fleet.get_host(1).is_paused = false;
+  fleet.reboot_host(1);
+  fleet.set_stage(1, STAGE_SWITCHED);
+  fleet.advance(1s);
+  send_stream(200ms, 2ms);
+  expect_all_delivered();
+}
+
 TEST_F(LossRepairTest, NumbersWrapInsideAGap) {
   // The states of both hosts get a stream that has almost used up its numbers.
   for (const int host : {0, 1}) {

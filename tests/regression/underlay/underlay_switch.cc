@@ -63,7 +63,9 @@ int64_t GetTimeNs() {
 }
 
 bool IsOnDeadPath(const uint8_t* frame) {
-  if (path_count == 0 || frame[12] != 8 || frame[13] != 0) return false;
+  if (path_count == 0 || frame[12] != 8 || frame[13] != 0) {
+    return false;
+  }
   uint64_t hash = path_seed;
   for (int index = 26; index < 38; ++index) {
     hash = (hash ^ frame[index]) * 0x9E3779B97F4A7C15;
@@ -82,16 +84,19 @@ void ForwardFrame(const Port& source, const Port& destination, const uint8_t* fr
   Counters& count = counters[source.rack - 1][source.group];
   count.offered_bytes += size;
   ++count.offered_packets;
-  if (count.interval_index != now_ns / kPeakIntervalNs) count.interval_bytes = 0;
+  if (count.interval_index != now_ns / kPeakIntervalNs) {
+    count.interval_bytes = 0;
+  }
   count.interval_index = now_ns / kPeakIntervalNs;
   count.peak_bytes = std::max(count.peak_bytes, count.interval_bytes += size);
   const int udp_port = size >= 50 && frame[23] == 17 ? frame[36] << 8 | frame[37] : 0;
   const unsigned vni =
       udp_port == 6081 || udp_port == 4789 ? frame[46] << 16 | frame[47] << 8 | frame[48] : 0;
-  if (vni == kControlVni)
+  if (vni == kControlVni) {
     ++count.control_packets;
-  else if (vni != 0 && frame[43] & 0x20)
+  } else if (vni != 0 && frame[43] & 0x20) {
     ++count.repeated_packets;
+  }
   if (now_ns < blackout_end_ns || IsOnDeadPath(frame)) {
     ++count.outage_drops;
     return;
@@ -103,8 +108,9 @@ void ForwardFrame(const Port& source, const Port& destination, const uint8_t* fr
   }
   link.idle_ns = std::max(link.idle_ns, now_ns);
   if (rate_mbit > 0) {
-    while (!link.departures_ns.empty() && link.departures_ns.front() <= now_ns)
+    while (!link.departures_ns.empty() && link.departures_ns.front() <= now_ns) {
       link.departures_ns.pop_front();
+    }
     if (queue_packets > 0 ? link.departures_ns.size() >= queue_packets
                           : (link.idle_ns - now_ns) * rate_mbit / 8000 + size > queue_bytes) {
       ++count.queue_drops;
@@ -121,13 +127,18 @@ void ForwardFrame(const Port& source, const Port& destination, const uint8_t* fr
 void RunCommand() {
   char line[256];
   double duration_ms;
-  if (!fgets(line, sizeof line, stdin)) _exit(0);
+  if (!fgets(line, sizeof line, stdin)) {
+    _exit(0);
+  }
   sscanf(line, "link %lf %lf %lf %lf %lf", &rate_mbit, &queue_bytes, &queue_packets, &delay_us,
          &loss_probability);
   sscanf(line, "loss-vni %u", &loss_vni);
-  if (sscanf(line, "dead-path %u", &path_count) == 1) path_seed = generator();
-  if (sscanf(line, "blackout %lf", &duration_ms) == 1)
+  if (sscanf(line, "dead-path %u", &path_count) == 1) {
+    path_seed = generator();
+  }
+  if (sscanf(line, "blackout %lf", &duration_ms) == 1) {
     blackout_end_ns = GetTimeNs() + duration_ms * 1e6;
+  }
   printf("[");
   if (strncmp(line, "counters", 8) == 0) {
     for (int group = 0; group < kGroupCount; ++group) {
@@ -172,8 +183,9 @@ int main(int argument_count, char** arguments) {
         (void)!write(packet.descriptor, packet.bytes.data(), packet.bytes.size());
         link.packets.pop_front();
       }
-      if (!link.packets.empty())
+      if (!link.packets.empty()) {
         timeout_ns = std::clamp<int64_t>(link.packets.front().due_ns - GetTimeNs(), 0, timeout_ns);
+      }
     }
     const timespec timeout{0, timeout_ns};
     epoll_event events[32];
