@@ -44,6 +44,11 @@ if rate times expected wait exceeds half of the capacity. A peer that stalls onl
 | `unmeasured-path-reorders-busy-host` | 77 of 6,969 reordered | 0 of 17,515 |
 | `paced-release-overflows-receiver`, both commands | 0 lost | 0 of 48,080 and 0 of 49,200 lost |
 
+With 400 busy peers, all of them addresses of one namespace, the longest hold was 8.2 to 12.2 ms in eight changes. Sending the echoes took about 4 ms, and the minimum of 4 ms began at each reply.
+It now begins at the old owner's last packet, and only the measured spread follows the reply: 5.0 to 5.6 ms in four take-overs, and 4.6, 6.3, 4.7 and 12.8 ms in four hand-backs.
+
+`stalling-peer-delays-others` failed once, with medians of 10.9 and 11.6 ms, while a fleet of 20 hosts and a third fleet shared its four CPUs. Its control was not run at that moment.
+
 ## Frames lost inside a sender
 
 The run with 400 hosts lost 820 frames, and the listed ones were "inside the sending host". A slow peer alone did not reproduce that at 15,000 frames/s for each host, nor did holds of 0.5 and 1 s.

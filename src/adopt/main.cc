@@ -114,7 +114,7 @@ class CommandLine {
     command
         .add_option("--path-delay-spread-us", options.path_delay_spread_us,
                     "Largest difference between the delays of two paths to one peer (default: "
-                    "measured, at least 4000)")
+                    "measured)")
         ->check(CLI::Range(0U, kMaxPathDelaySpreadUs));
     command.add_flag("--force", options.is_forced, "Proceed although some traffic will be cut off");
   }

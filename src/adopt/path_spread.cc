@@ -28,8 +28,6 @@ constexpr uint16_t kFirstSourcePort = 32768;
 constexpr auto kReplyTimeout = 512ms;
 /// A busy CPU delays single probes, so each port counts with its shortest round trip.
 constexpr int kMaxRoundCount = 3;
-/// For the queues that build up after the measurement.
-constexpr protocol::Duration kMinSpread = 4ms;
 
 class PathProber {
  public:
@@ -128,8 +126,8 @@ std::map<uint32_t, protocol::Duration> measure_spreads(uint32_t host_address,
         // A peer that answers on no port may only have been stalled during the first round.
         return answered_count == 0 && round > 0;
       }
-      spreads[peer] = std::max<protocol::Duration>(prober.get_spread(peer), kMinSpread);
-      return spreads[peer] == kMinSpread;
+      spreads[peer] = prober.get_spread(peer);
+      return spreads[peer] <= protocol::OwnerDrain::kMinDuration;
     });
   }
   return spreads;

@@ -262,12 +262,12 @@ void OwnerChange::run_change(const std::stop_token& stop) {
     }
     const uint64_t earlier_count = hold_.get_released_count();
     hold_.collect_packets();
-    const bool are_peers_finished = advance_peers();
     if (!is_receiving && advance_received_packets(Clock::now())) {
       is_receiving = true;
       result_.hold_duration = std::max<Duration>(result_.hold_duration, Clock::now() - closed_at_);
       callbacks_.on_owner_changed({});
     }
+    const bool are_peers_finished = advance_peers();
     if (is_receiving && (are_peers_finished || (stop.stop_requested() && !is_hand_back()))) {
       break;
     }

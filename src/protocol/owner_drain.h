@@ -21,20 +21,26 @@ struct PeerPaths {
 
 class OwnerDrain {
  public:
+  /// From the last packet on, for the queues that build up after the measurement.
+  static constexpr Duration kMinDuration = std::chrono::milliseconds(4);
+
   explicit OwnerDrain(const PeerPaths& paths) : paths_(paths) {}
 
   /// The longest hold, if the peer answers its echo at once.
-  Duration get_expected_duration() const { return paths_.spread.value_or(kMaxPacketLifetime); }
+  Duration get_expected_duration() const {
+    return std::max(paths_.spread.value_or(kMaxPacketLifetime), kMinDuration);
+  }
 
   /// The old owner has sent its last packet, no later than `last_packet_time`. With `is_idle`, that
   /// was before the paths were measured.
   void on_flushed(Time last_packet_time, bool is_idle, Time now) {
+    min_drain_time_ = last_packet_time + kMinDuration;
     drain_time_ = last_packet_time + kMaxPacketLifetime;
     if (!paths_.spread) {
       return;
     }
     if (is_idle && last_packet_time + *paths_.spread <= now) {
-      drain_time_ = now;
+      drain_time_ = min_drain_time_;
     } else if (paths_.answers_echo) {
       next_echo_time_ = now;
     } else {
@@ -53,7 +59,8 @@ class OwnerDrain {
 
   void on_echo_reply(Time now) {
     next_echo_time_ = kNever;
-    drain_time_ = std::min(drain_time_, now + get_expected_duration());
+    drain_time_ =
+        std::clamp(now + paths_.spread.value_or(kMaxPacketLifetime), min_drain_time_, drain_time_);
   }
 
   bool is_flushed() const { return drain_time_ != kNever; }
@@ -64,6 +71,7 @@ class OwnerDrain {
 
   PeerPaths paths_;
   Time next_echo_time_ = kNever;
+  Time min_drain_time_ = kNever;
   Time drain_time_ = kNever;
 };
 

@@ -35,6 +35,14 @@ TEST(OwnerDrain, ABusyPeerIsDrainedOneSpreadAfterItsFirstReply) {
   EXPECT_TRUE(drain.is_drained(kNow + 705ms));
 }
 
+TEST(OwnerDrain, TheMinimumCountsFromTheLastPacketAndNotFromTheReply) {
+  OwnerDrain drain({.spread = 100us, .answers_echo = true});
+  drain.on_flushed(kNow, /*is_idle=*/false, kNow);
+  drain.on_echo_reply(kNow + 3ms);
+  EXPECT_FALSE(drain.is_drained(kNow + 3999us));
+  EXPECT_TRUE(drain.is_drained(kNow + 4ms));
+}
+
 TEST(OwnerDrain, ASilentOrUnmeasuredPeerTakesTheLifetimeOfItsLastPacket) {
   for (const PeerPaths& paths : {kMeasured, PeerPaths{.answers_echo = true}, PeerPaths{}}) {
     OwnerDrain drain(paths);

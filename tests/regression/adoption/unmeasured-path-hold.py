@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
-"""An owner change must hold for 128 ms if a live peer drops some or all of its TCP probes.
+"""An owner change must hold a busy peer's frames for 128 ms if it drops some or all TCP probes.
 
 With --control, the peer drops none, and the option sets that spread.
 """
 
 import json
+import threading
+import time
 
 from adoption_fleet import run_scenario
 
@@ -12,9 +14,15 @@ MIN_HOLD_US = 128_000
 
 
 def check_hold(fleet, is_control):
+    def send_frames():
+        while True:
+            local.send_frame(remote.mac, 0)
+            time.sleep(0.01)
+
     local, remote = fleet.create_guests(1, 2)
     fleet.apply_guests(local, remote)
     local.host.start_daemon()
+    threading.Thread(target=send_frames, daemon=True).start()
     options = (f"--path-delay-spread-us={MIN_HOLD_US}",) if is_control else ()
     holds_us = []
     for command, match in (("take-over", "tcp sport 32768"), ("hand-back", "")):
