@@ -49,6 +49,10 @@ It now begins at the old owner's last packet, and only the measured spread follo
 
 `stalling-peer-delays-others` failed once, with medians of 10.9 and 11.6 ms, while a fleet of 20 hosts and a third fleet shared its four CPUs. Its control was not run at that moment.
 
+The first hand-back flushed `overlayd` 100 µs after it had closed the gate of the received packets. `owner-change-reorders-with-rps` then showed one inversion in 50 changes.
+By the code, a packet could still be on its way through the segmenter, which the old hold's 4 ms had covered by accident. Both directions now wait those 4 ms before the owner changes.
+That is still a timeout: a softirq that is later than that can reorder a packet, as in 0.4.0.
+
 ## Frames lost inside a sender
 
 The run with 400 hosts lost 820 frames, and the listed ones were "inside the sending host". A slow peer alone did not reproduce that at 15,000 frames/s for each host, nor did holds of 0.5 and 1 s.

@@ -18,8 +18,9 @@ using protocol::Duration;
 using protocol::Time;
 using Clock = std::chrono::steady_clock;
 
-/// The kernel's own path ends in a softirq's queue, which has no marker.
-constexpr Duration kKernelDeliveryDelay = 4ms;
+/// A received packet passes softirq queues, which have no marker, on its way to the VXLAN device or
+/// through the segmenter to overlayd.
+constexpr Duration kSoftirqDelay = 4ms;
 /// Lets a packet that passed the classifier just before the change reach overlayd's queue.
 constexpr Duration kClassifierExitDelay = 100us;
 /// The traffic is observed for at least this part of the longest expected hold.
@@ -147,10 +148,8 @@ void OwnerChange::change_owner() {
     for (const auto& [address, peer] : peers_) {
       hold_.close_gate(destinations_.get_index(address));
     }
-  } else {
-    // Afterwards the classifier would drop what the kernel has decapsulated.
-    std::this_thread::sleep_for(kKernelDeliveryDelay);
   }
+  std::this_thread::sleep_for(kSoftirqDelay);
   changed_at_ = Clock::now();
   flush_deadline_ = changed_at_ + kFlushTimeout;
   schedule_->set_change_time(changed_at_);
