@@ -11,7 +11,8 @@ from daemon import admin_pb2
 from daemon_fleet import TIMEOUT, VNI, wait_until
 from tap_guest import FrameStream
 
-# The new process's system calls, as (name, occurrence). Two sendmsg calls are netlink requests.
+# The new process's system calls, as (name, occurrence). Before the freeze, it sends one netlink
+# request, and one more for each worker.
 STEPS = {
     "prepare": ("recvmsg", 1),
     "load": ("recvmsg", 2),
@@ -28,20 +29,21 @@ def configure_underlay_mtu(fleet):
     fleet.default_underlay_mtu = 9216
 
 
-def inject_fault(step, fault):
+def inject_fault(step, fault, worker_count=1):
     name, occurrence = STEPS[step]
+    occurrence += worker_count - 1 if name == "sendmsg" else 0
     return ["env", "ASAN_OPTIONS=detect_leaks=0", "strace", "-D", "-o", "/dev/null", "-e",
             f"trace={name}", "-e", f"inject={name}:{fault}:when={occurrence}"]
 
 
-def fail_after_claim(host, step, fault):
+def fail_after_claim(host, step, fault, worker_count=1):
     """Returns a new process that `fault` has ended at `step`, which follows its claim.
 
     A process that misses its first freeze makes another attempt, in which the counted system call
     is an earlier step. The old process must survive that, and another new one is launched.
     """
     def try_launch():
-        process = host.launch_process("--handover", wrapper=inject_fault(step, fault))
+        process = host.launch_process("--handover", wrapper=inject_fault(step, fault, worker_count))
         wait_until(lambda: process.handle.poll() is not None or "retrying" in process.read_log())
         if "retrying" not in process.read_log():
             return process
@@ -187,7 +189,7 @@ def test_new_process_that_fails_as_it_reports_ready_loses_nothing(fleet, fault):
     with outbound, inbound:
         for _ in range(3):
             outbound.wait_for_progress()
-            fail_after_claim(first, "ready", fault)
+            fail_after_claim(first, "ready", fault, worker_count=2)
             assert first.get_status()["pid"] == first.process.handle.pid
         assert first.process.read_log().count("died or hung before its commit") == 3
         first.hand_over()

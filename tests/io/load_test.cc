@@ -113,8 +113,8 @@ TEST(LoadTest, GuestThatRewritesItsDescriptorsYieldsOnlyValidFrames) {
       guest.publish_head(vhost::kTransmitQueue, head);
     }
     for (const Buffer& frame : receive_batch(*port)) {
-      // The longest valid chain has 128 descriptors of 112 bytes.
-      ASSERT_LE(frame.size(), 128 * 112);
+      // The longest valid chain is as long as the queue, and each descriptor has 112 bytes.
+      ASSERT_LE(frame.size(), TestGuest::kQueueSize * 112);
       ASSERT_EQ(frame, Buffer(frame.size()));
       ++frame_count;
     }
