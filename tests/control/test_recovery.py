@@ -71,16 +71,17 @@ def test_new_replica_gives_the_hosts_time_to_reveal_a_restore(cluster):
     cluster.run_ctl("stage", "switched", "--all")
     wait_until(lambda: cluster.hosts["h1"].stage == "switched")
     stop_hosts_and_controllers(cluster)
-    start_time = time.monotonic()
     start_controllers(cluster)
     start_hosts(cluster, "h4")
+    time.sleep(REJOIN_TIMEOUT_S + 1)
+    assert cluster.hosts["h4"].stage == "legacy"
+    cluster.run_ctl("confirm-store")
     wait_until(lambda: cluster.hosts["h4"].stage == "switched")
-    assert time.monotonic() - start_time >= REJOIN_TIMEOUT_S
 
     stop_hosts_and_controllers(cluster)
     start_time = time.monotonic()
     start_controllers(cluster)
-    cluster.run_ctl("export")
+    assert "may hold changes" in cluster.run_ctl("export", status=3)
     assert time.monotonic() - start_time >= REJOIN_TIMEOUT_S
 
 
