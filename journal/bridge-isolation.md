@@ -53,3 +53,13 @@ after a hand-back. Now every chain first jumps to an empty chain whose name ends
 a rule could be bypassed: two VMs of one network with rules have no port. The error names the port and the alias that exempts the bridge. This replaced the five
 sets, the VMs that had "run beside" a port, the rule for missing bridges and the saved names of foreign bridges. The cost is that an undeclared host-only bridge
 admits only one new port in that state, whatever its address.
+
+## Faults that an independent test found
+
+| Fault | Change |
+|---|---|
+| `nft -f` of a saved ruleset without a flush, while `overlayd` was down, appended each XOR rule a second time. The masks became zero, and two tenants' fragments shared a queue again | Each toggle chain ends with `accept` |
+| A source filter at the prerouting priority -400 saw masked addresses, and dropped every IPv4 fragment | `take-over` refuses chains from -402 to -398. Linux orders hooks of one priority by their age, so none can be placed directly beside the reassembly |
+| A VM's shutdown blocked another overlay's bridge with the same VNI on port 8472, although it had the alias `overlay-host-bridge` | The alias exempts it |
+
+[A fragment's class](bugs/conntrack-changes-fragment-class.md) and [a host-only bridge with only new ports](bugs/restarted-guests-of-host-bridge.md) remain open.

@@ -19,6 +19,7 @@
 #include "common/file.h"
 #include "common/system_error.h"
 #include "io/bridge_tracking.h"
+#include "io/fragment_masks.h"
 
 namespace overlay::adopt {
 namespace {
@@ -92,6 +93,7 @@ class Adoption {
             "another's fragments; give each bridge a zone with `ct zone set`",
             *table_name));
       }
+      std::ranges::move(io::list_masked_chain_problems(), std::back_inserter(problems));
       std::ranges::move(list_take_over_problems(make_context(daemon), networks_),
                         std::back_inserter(problems));
     }

@@ -134,6 +134,9 @@ void remove_further_sources(const AdoptedNetwork& network, PortEvidence& port) {
 bool may_tunnel_guest_of(const VxlanNetwork& bridge, uint32_t vni, const AdoptedNetwork& network,
                          bool has_own_tunnel, size_t running_vm_count,
                          std::span<const Link> links) {
+  if (bridge.bridge.alias == kHostBridgeAlias) {
+    return false;
+  }
   return std::ranges::any_of(bridge.guest_ports, [&](const Link& port) {
     return (port.vxlan && port.vxlan->vni == vni && running_vm_count < network.vms_by_mac.size()) ||
            (is_ethernet_tunnel(port) && !has_own_tunnel &&

@@ -1,7 +1,10 @@
 #include "io/fragment_masks.h"
 
+#include <fmt/format.h>
 #include <net/if.h>
 #include <netinet/in.h>
+#include <netlink/attr.h>
+#include <netlink/msg.h>
 
 #include <random>
 
@@ -10,6 +13,7 @@
 // These conflict with the C library's headers unless they come after them.
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
 
 namespace overlay::io {
 namespace {
@@ -18,6 +22,9 @@ using namespace nftables;
 
 /// NF_IP_PRI_CONNTRACK_DEFRAG and NF_IP6_PRI_CONNTRACK_DEFRAG.
 constexpr int kReassemblyPriority = -400;
+/// The mirror's chains have the next higher priorities.
+constexpr int kAddMaskPriority = kReassemblyPriority - 2;
+constexpr int kRemoveMaskPriority = kReassemblyPriority + 1;
 constexpr int kIfindexBitCount = 31;
 constexpr uint32_t kIpv4ChecksumOffset = 10;
 
@@ -78,6 +85,9 @@ void add_toggle_chains(Batch& batch, const FragmentMaskSeed& seed) {
         put_toggle_rule(message, version, bit_index, generator());
       });
     }
+    // `nft -f` without a flush appends the saved rules, which would cancel the mask.
+    batch.add_rule(NFPROTO_INET, version.toggle_chain,
+                   [](nl_msg* message) { put_verdict(message, NF_ACCEPT); });
   }
 }
 
@@ -108,9 +118,7 @@ void add_fragment_mask_table(Batch& batch, const FragmentMaskSeed& seed) {
   add_transition_chain(batch, "add-mask", FlagState::kSet);
   add_transition_chain(batch, "remove-mask", FlagState::kClear);
 
-  // The mirror's chain has the priority in between.
-  batch.add_chain(NFPROTO_INET, "before-reassembly",
-                  Hook{NF_INET_PRE_ROUTING, kReassemblyPriority - 2});
+  batch.add_chain(NFPROTO_INET, "before-reassembly", Hook{NF_INET_PRE_ROUTING, kAddMaskPriority});
   for (const IpVersion& version : kIpVersions) {
     batch.add_rule(NFPROTO_INET, "before-reassembly", [&](nl_msg* message) {
       put_version_match(message, version);
@@ -119,13 +127,50 @@ void add_fragment_mask_table(Batch& batch, const FragmentMaskSeed& seed) {
       put_verdict(message, NFT_GOTO, "add-mask");
     });
   }
-  batch.add_chain(NFPROTO_INET, "after-reassembly",
-                  Hook{NF_INET_PRE_ROUTING, kReassemblyPriority + 1});
+  batch.add_chain(NFPROTO_INET, "after-reassembly", Hook{NF_INET_PRE_ROUTING, kRemoveMaskPriority});
   batch.add_rule(NFPROTO_INET, "after-reassembly", [](nl_msg* message) {
     put_flag_match(message, FlagState::kSet);
     put_bridge_match(message);
     put_verdict(message, NFT_GOTO, "remove-mask");
   });
+}
+
+std::vector<std::string> list_masked_chain_problems() {
+  std::vector<std::string> problems;
+  const auto read_chain = [&](nlmsghdr* header) {
+    const auto find_attribute = [&](int type) {
+      return ::nlmsg_find_attr(header, sizeof(nfgenmsg), type);
+    };
+    const uint8_t family = static_cast<const nfgenmsg*>(::nlmsg_data(header))->nfgen_family;
+    const nlattr* hook = find_attribute(NFTA_CHAIN_HOOK);
+    const std::string_view table_name = ::nla_get_string(find_attribute(NFTA_CHAIN_TABLE));
+    if (hook == nullptr || table_name.starts_with(kAdoptedTableName) ||
+        (family != NFPROTO_INET && family != NFPROTO_IPV4 && family != NFPROTO_IPV6)) {
+      return;
+    }
+    const auto get_hook_number = [&](int type) {
+      return static_cast<int32_t>(ntohl(::nla_get_u32(
+          ::nla_find(static_cast<nlattr*>(::nla_data(hook)), ::nla_len(hook), type))));
+    };
+    const int priority = get_hook_number(NFTA_HOOK_PRIORITY);
+    if (get_hook_number(NFTA_HOOK_HOOKNUM) == NF_INET_PRE_ROUTING && priority >= kAddMaskPriority &&
+        priority <= kRemoveMaskPriority + 1) {
+      problems.push_back(fmt::format(
+          "chain {} of table {} has the prerouting priority {}, where it would see masked "
+          "addresses in fragments; give it one below {} or above {}",
+          ::nla_get_string(find_attribute(NFTA_CHAIN_NAME)), table_name, priority, kAddMaskPriority,
+          kRemoveMaskPriority + 1));
+    }
+  };
+  constexpr std::string_view kOperation = "list the nftables chains";
+  const NetlinkSocket socket = open_rule_socket();
+  const Message request = make_command(NFT_MSG_GETCHAIN, NLM_F_DUMP, NFPROTO_UNSPEC);
+  check_netlink_result(::nl_send_auto(socket.get(), request.get()), kOperation);
+  // A concurrent transaction only marks the dump.
+  if (const int result = receive_messages(socket.get(), read_chain); result != -NLE_DUMP_INTR) {
+    check_netlink_result(result, kOperation);
+  }
+  return problems;
 }
 
 }  // namespace overlay::io
