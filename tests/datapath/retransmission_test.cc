@@ -7,22 +7,29 @@ namespace {
 /// The numbers of release 0.4.0 began again after this many frames.
 constexpr int kOldNumberCount = 8191;
 
-/// The parameter is the stage, which selects the format.
+struct PairSettings {
+  /// It selects the format.
+  schema::Stage stage;
+  bool has_loss_repair = false;
+};
+
+constexpr PairSettings kGeneveWithRepair = {STAGE_SWITCHED, /*has_loss_repair=*/true};
+
 class RetransmissionTest : public PairTest<STAGE_EXPANDED>,
-                           public ::testing::WithParamInterface<schema::Stage> {
+                           public ::testing::WithParamInterface<PairSettings> {
  protected:
   RetransmissionTest() {
-    set_loss_repair(true);
+    set_loss_repair(GetParam().has_loss_repair);
     fleet.get_host(1).shares_kernel_port = false;
     restart_receiver();
-    fleet.set_stage(0, GetParam());
+    fleet.set_stage(0, GetParam().stage);
     forward_link.delays = return_link.delays = {2ms, 2ms};
     send_stream(300ms, 2ms);
   }
 
   void restart_receiver() {
     fleet.restart_host(1);
-    fleet.set_stage(1, GetParam());
+    fleet.set_stage(1, GetParam().stage);
     fleet.get_engine(1).replay_crash_log();
   }
 
@@ -47,6 +54,9 @@ class RetransmissionTest : public PairTest<STAGE_EXPANDED>,
   }
 };
 
+/// These tests also hold without `loss_repair`, and in VXLAN.
+class AnyNetworkTest : public RetransmissionTest {};
+
 TEST_P(RetransmissionTest, BriefOutagesLoseNoFrame) {
   for (const size_t packet_size : {100, 1000, 1400}) {
     for (const Duration outage : {1ms, 10ms, 50ms, 100ms, 130ms}) {
@@ -67,7 +77,7 @@ TEST_P(RetransmissionTest, GapOfSeveralRequestsIsFilledWhileTheNumbersWrap) {
   expect_all_delivered();
 }
 
-TEST_P(RetransmissionTest, OutageOfMoreFramesThanTheWindowLosesNone) {
+TEST_P(AnyNetworkTest, OutageOfMoreFramesThanTheWindowLosesNone) {
   send_stream(100ms, 16us);
   send_into_outage(90ms, 16us);
   send_stream(100ms, 16us);
@@ -82,7 +92,7 @@ TEST_P(RetransmissionTest, StreamThatOutrunsTheRetransmissionsLosesNoFrame) {
   expect_all_delivered();
 }
 
-TEST_P(RetransmissionTest, FullWindowDelaysNoFrameOfADistantPair) {
+TEST_P(AnyNetworkTest, FullWindowDelaysNoFrameOfADistantPair) {
   forward_link.delays = return_link.delays = {40ms, 40ms};
   send_stream(5s, 2ms);
   // The lanes spread over the paths.
@@ -106,7 +116,7 @@ TEST_P(RetransmissionTest, LateOriginalWithTheExpectedNumberIsDiscarded) {
   EXPECT_EQ(fleet.get_counter(1, Counter::kDuplicates), 20);
 }
 
-TEST_P(RetransmissionTest, EqualFrameWithTheNumberOfARetransmittedOneIsAccepted) {
+TEST_P(AnyNetworkTest, EqualFrameWithTheNumberOfARetransmittedOneIsAccepted) {
   send_stream(500ms, 100us);
   for (int index = 0; index < 2 * kOldNumberCount; ++index) {
     set_partitioned(index < 20);
@@ -118,7 +128,7 @@ TEST_P(RetransmissionTest, EqualFrameWithTheNumberOfARetransmittedOneIsAccepted)
   EXPECT_EQ(fleet.get_counter(0, Counter::kResent), 20);
 }
 
-TEST_P(RetransmissionTest, EqualFramesArriveExactlyOnce) {
+TEST_P(AnyNetworkTest, EqualFramesArriveExactlyOnce) {
   for (int index = 0; index < 300; ++index) {
     set_partitioned(index % 100 < 10);
     sent_frames.push_back(sender.make_frame(receiver.mac));
@@ -184,7 +194,7 @@ TEST_P(RetransmissionTest, FramesThatAStartCheckReadsAreSentAgain) {
 TEST_P(RetransmissionTest, OutageJustAfterTheSendersRestartLosesNoFrame) {
   fleet.advance(10ms);
   fleet.restart_host(0);
-  fleet.set_stage(0, GetParam());
+  fleet.set_stage(0, GetParam().stage);
   const size_t earlier_count = receiver.received_frames.size();
   send_frame();
   for (int step = 0; step < 1000 && receiver.received_frames.size() == earlier_count; ++step) {
@@ -252,7 +262,7 @@ TEST_P(RetransmissionTest, FenceRequestKeepsTheGapOfAWorkingPath) {
   expect_all_delivered();
 }
 
-TEST_P(RetransmissionTest, GapThatBeginsWithExpiredFramesIsFilled) {
+TEST_P(AnyNetworkTest, GapThatBeginsWithExpiredFramesIsFilled) {
   fleet.advance(100ms);
   send_into_outage(10ms);
   sent_frames.resize(sent_frames.size() - 5);
@@ -274,7 +284,7 @@ TEST_P(RetransmissionTest, GapThatBeginsWithExpiredFramesIsFilled) {
   expect_all_delivered();
 }
 
-TEST_P(RetransmissionTest, LastFrameOfABurstSurvivesALongPartition) {
+TEST_P(AnyNetworkTest, LastFrameOfABurstSurvivesALongPartition) {
   send_frame();
   set_partitioned(true);
   send_frame();
@@ -318,7 +328,7 @@ TEST_P(RetransmissionTest, ReplayedRequestOfTheSendersLastProcessKeepsTheNumbers
       }).back();
   fleet.advance(10ms);
   fleet.restart_host(0);
-  fleet.set_stage(0, GetParam());
+  fleet.set_stage(0, GetParam().stage);
   send_stream(500ms, 2ms);
   fleet.inject_datagram(request);
   fleet.advance(5ms);
@@ -397,7 +407,7 @@ TEST_P(RetransmissionTest, FrameThatIsLostAgainCostsNoLaterFrameOfItsGap) {
   expect_all_delivered();
 }
 
-TEST_P(RetransmissionTest, CrashLogThatTheRecordDoesNotConfirmRepeatsNoFrame) {
+TEST_P(AnyNetworkTest, CrashLogThatTheRecordDoesNotConfirmRepeatsNoFrame) {
   const auto outdated_log = std::make_shared<datapath::CrashLog>(*fleet.get_host(1).crash_log);
   return_link.blocked_formats = wire::kAllFormats;
   send_stream(20ms, 2ms);
@@ -430,7 +440,7 @@ TEST_P(RetransmissionTest, FramesBehindAGapPrecedeThoseOfARestartedSender) {
   open_gap();
   sent_frames.erase(sent_frames.end() - 2);
   fleet.restart_host(0);
-  fleet.set_stage(0, GetParam());
+  fleet.set_stage(0, GetParam().stage);
   send_stream(50ms, 2ms);
   EXPECT_GT(receiver.received_frames.size(), sent_frames.size() - 3);
   expect_all_delivered();
@@ -448,7 +458,7 @@ TEST_P(RetransmissionTest, LightSenderLosesNothingWhileTheUplinkOverflows) {
   EXPECT_GT(drop_count, 1);
 }
 
-TEST_P(RetransmissionTest, HeavySendersGapDelaysNothingWhileTheUplinkOverflows) {
+TEST_P(AnyNetworkTest, HeavySendersGapDelaysNothingWhileTheUplinkOverflows) {
   ++fleet.get_host(1).overflow_count;
   send_into_outage(1ms, 1us);
   const Buffer frame = send_frame();
@@ -456,7 +466,10 @@ TEST_P(RetransmissionTest, HeavySendersGapDelaysNothingWhileTheUplinkOverflows) 
   EXPECT_EQ(receiver.received_frames.back(), frame);
 }
 
-INSTANTIATE_TEST_SUITE_P(Geneve, RetransmissionTest, ::testing::Values(STAGE_SWITCHED));
+INSTANTIATE_TEST_SUITE_P(Geneve, RetransmissionTest, ::testing::Values(kGeneveWithRepair));
+INSTANTIATE_TEST_SUITE_P(Settings, AnyNetworkTest,
+                         ::testing::Values(PairSettings{STAGE_EXPANDED},
+                                           PairSettings{STAGE_SWITCHED}, kGeneveWithRepair));
 
 class ContractingReceiverTest : public RetransmissionTest {
  protected:
@@ -489,7 +502,9 @@ TEST_P(ContractingReceiverTest, FramesOfAFormatThatItsBuildLacksAreSentAgainInTh
   expect_all_delivered();
 }
 
-INSTANTIATE_TEST_SUITE_P(Vxlan, ContractingReceiverTest, ::testing::Values(STAGE_EXPANDED));
+INSTANTIATE_TEST_SUITE_P(Vxlan, ContractingReceiverTest,
+                         ::testing::Values(PairSettings{STAGE_EXPANDED},
+                                           PairSettings{STAGE_EXPANDED, /*has_loss_repair=*/true}));
 
 using KernelReceiverTest = PairTest<STAGE_EXPANDED>;
 

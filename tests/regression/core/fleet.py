@@ -438,7 +438,7 @@ class Fleet:
         self.controller.wait()
 
     def start_fleet(self, stage=None, extra_inventory="", has_loss_repair=False):
-        if has_loss_repair:
+        if has_loss_repair and "--without-repair" not in sys.argv:
             for name in self.networks:
                 self.networks[name] += "\nloss_repair = true"
         self.start_etcd()
