@@ -387,7 +387,7 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
     if (repair_sender_ != nullptr) {
       repair_sender_->on_lease_reply(status, request_time);
     }
-    const protocol::PathSet incomplete_paths = resend_log_.on_lease_reply(status);
+    const protocol::PathSet incomplete_paths = resend_log_.on_lease_reply(status, request_time);
     protocol::visit_paths(status.is_overloaded() ? 0 : incomplete_paths, [&](PathId path) {
       lanes_.edit_path(path).on_last_frame_mismatch(request_time, session_, context_.now);
     });

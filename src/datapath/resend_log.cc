@@ -1,5 +1,7 @@
 #include "datapath/resend_log.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <optional>
 
 #include "datapath/backlog.h"
@@ -19,6 +21,8 @@ constexpr size_t kSmallCapacityBytes = size_t{4} << 20;
 constexpr uint32_t kWindowFrameCount = 3071;
 /// A path that fills its window in 30 ms sends this many in protocol::kPathTimeout.
 constexpr size_t kPausedWindowCount = 4;
+/// Among this many copies, some run has a given sum of hashes with a probability of 1 in 8,000.
+constexpr size_t kMaxSearchedCopyCount = 1024;
 
 bool is_same_frame(wire::FrameIdentity identity, const paths::LastFrame& last_frame) {
   return last_frame.fingerprint() > wire::kNoFrameFingerprint &&
@@ -29,6 +33,36 @@ bool is_same_frame(wire::FrameIdentity identity, const paths::LastFrame& last_fr
 bool can_deliver(const SentFrame& copy, size_t path_mtu) {
   return copy.outer_size <= path_mtu || copy.encapsulation->may_omit_tags ||
          wire::is_fragmentable(copy.get_bytes());
+}
+
+/// The last copy of a run after `last` whose hashes add up to `sum`, or null.
+const SentFrame* find_run_end(const SentFrame& last, uint32_t sum) {
+  absl::flat_hash_set<uint32_t> prefix_sums;
+  uint32_t prefix_sum = 0;
+  for (const SentFrame* copy = last.next;
+       copy != nullptr && prefix_sums.size() < kMaxSearchedCopyCount; copy = copy->next) {
+    prefix_sums.insert(prefix_sum);
+    prefix_sum += copy->identity.hash;
+    if (prefix_sums.contains(prefix_sum - sum)) {
+      return copy;
+    }
+  }
+  return nullptr;
+}
+
+/// The newest frame that may have overtaken `last`, or null. The receiver's digest exceeds that of
+/// the frames up to `last` by `excess_sum`. A request of `arrival_time` would have arrived with it.
+const SentFrame* find_overtaking_frame(const SentFrame& last, uint32_t excess_sum,
+                                       Time arrival_time) {
+  const SentFrame* newest = find_run_end(last, excess_sum);
+  // Beside a loss, no run matches. Then only the delay of `last` shows that it can be overtaken.
+  if (newest == nullptr && arrival_time > last.sent_at + protocol::kPathTimeout) {
+    for (const SentFrame* copy = last.next; copy != nullptr && copy->sent_at <= arrival_time;
+         copy = copy->next) {
+      newest = copy;
+    }
+  }
+  return newest;
 }
 
 /// Makes the next frame of an empty `queue` follow `last_frame`.
@@ -95,7 +129,7 @@ void ResendLog::add_frame(PathId path, uint8_t lane,
 }
 
 bool ResendLog::acknowledge_frames(SentQueue& queue, const paths::LastFrame& last_frame,
-                                   Time last_delivery) {
+                                   Time last_delivery, Time arrival_time) {
   const bool is_acknowledged =
       is_same_frame(queue.last_acknowledged, last_frame) ||
       (has_digest_seed() && last_frame.fingerprint() == wire::kNoFrameFingerprint &&
@@ -120,19 +154,22 @@ bool ResendLog::acknowledge_frames(SentQueue& queue, const paths::LastFrame& las
     }
   }
   if (last != nullptr) {
+    const SentFrame* overtaking = nullptr;
     if (queue.base_digest && missing_sum != 0) {
       has_found_gap_ = true;
       small_losses_.on_gap(last_frame.path(), *queue.head, *last, missing_sum);
+      overtaking = find_overtaking_frame(*last, -missing_sum, arrival_time);
     }
     queue.last_acknowledged = last->identity;
-    queue.uncopied_until = protocol::kDistantPast;
+    // No frame up to the overtaking one may be sent again, so no fence may discard one either.
+    queue.uncopied_until = overtaking != nullptr ? overtaking->sent_at : protocol::kDistantPast;
     queue.base_digest = last_frame.digest();
-    context_.sent_frames.free_frames(queue, last->next);
+    context_.sent_frames.free_frames(queue, (overtaking != nullptr ? overtaking : last)->next);
   }
   return is_acknowledged || last != nullptr;
 }
 
-PathSet ResendLog::on_lease_reply(const paths::Status& status) {
+PathSet ResendLog::on_lease_reply(const paths::Status& status, Time request_time) {
   if (std::exchange(digest_seed_, status.digest_seed()) != status.digest_seed()) {
     digest_seed_received_at_ = context_.now;
     for (const std::unique_ptr<SentQueue>& queue : queues_) {
@@ -169,7 +206,8 @@ PathSet ResendLog::on_lease_reply(const paths::Status& status) {
     if (queue.is_unused && last_frame.hash() != 0) {
       set_base_frame(queue, last_frame);
     }
-    acknowledge_frames(queue, last_frame, get_last_delivery(get_idle_time(path), context_.now));
+    acknowledge_frames(queue, last_frame, get_last_delivery(get_idle_time(path), context_.now),
+                       request_time - get_idle_time(path));
     if (queue.tail != nullptr) {
       incomplete_paths |= to_path_set(path);
     }

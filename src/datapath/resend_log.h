@@ -49,7 +49,7 @@ class ResendLog {
   }
 
   /// Frees the copies that `status` acknowledges. Returns the paths whose last frame it lacks.
-  protocol::PathSet on_lease_reply(const paths::Status& status);
+  protocol::PathSet on_lease_reply(const paths::Status& status, protocol::Time request_time);
   /// The paths on which a fence could discard a frame that would not be sent again.
   protocol::PathSet get_unrepeatable_paths(const protocol::LaneTable& lanes,
                                            const Backlog& backlog) const;
@@ -90,9 +90,12 @@ class ResendLog {
   /// may have overtaken the others, which can only get a too-big signal.
   void take_frames(protocol::PathId path, const SentFrame* first, protocol::Time drained_until,
                    const LossHandler& on_loss);
-  /// Frees the copies up to the last delivered frame. Returns false if that is unknown.
+  /// Frees the copies up to the last delivered frame. Returns false if that is unknown. If a route
+  /// has become shorter, later frames may have been delivered before it, and are freed too. A
+  /// request that was sent at `arrival_time` would have arrived together with that frame.
   bool acknowledge_frames(SentQueue& queue, const paths::LastFrame& last_frame,
-                          protocol::Time last_delivery);
+                          protocol::Time last_delivery,
+                          protocol::Time arrival_time = protocol::kDistantPast);
 
   Context& context_;
   /// Paths whose copies a handover left out. get_queue() applies this to their queues.

@@ -55,6 +55,18 @@ TEST_F(Quarantine, NoDetourWithinThePacketLifetimeRepeatsAFrame) {
   expect_all_delivered();
 }
 
+TEST_F(Quarantine, ALastFrameThatOvertakesAnotherIsNotSentAgain) {
+  for (const Duration delay : {2ms, 30ms, 90ms}) {
+    send_frames_on_detour(delay);
+    send_flows(1);
+    fleet.advance(3s);
+  }
+  EXPECT_EQ(fleet.get_counter(0, Counter::kResent), 0);
+  std::ranges::sort(sent_frames);
+  std::ranges::sort(receiver.received_frames);
+  expect_all_delivered();
+}
+
 TEST_F(Quarantine, LanesContinueOnTheSparePortAfterADetourOfAllOthers) {
   spread_lanes();
   send_frames_on_detour(1500ms, kFlowCount);
