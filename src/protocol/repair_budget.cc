@@ -1,6 +1,7 @@
 #include "protocol/repair_budget.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace overlay::protocol {
 namespace {
@@ -52,6 +53,10 @@ void RepairBudget::on_frame_sent(size_t size, Time now) {
 void RepairBudget::on_round_trip(Duration sample, Time now) {
   latest_round_trip_ = sample;
   const bool is_congested = is_stopped(now) && now < congested_until_;
+  // The route may have changed while the pair was idle.
+  if (now - std::exchange(sampled_at_, now) >= 2 * kRoundTripPeriod) {
+    min_round_trips_.fill(sample);
+  }
   if (now - period_started_at_ >= kRoundTripPeriod && !is_congested) {
     period_started_at_ = now;
     min_round_trips_ = {sample, min_round_trips_[0]};

@@ -45,6 +45,7 @@ class RepairBudget {
   /// The lowest samples of the current and the previous period.
   std::array<Duration, 2> min_round_trips_ = {Duration::max(), Duration::max()};
   Time period_started_at_ = kDistantPast;
+  Time sampled_at_ = kDistantPast;
   Duration latest_round_trip_{};
   /// The consecutive samples that were well above those.
   unsigned delayed_sample_count_ = 0;

@@ -264,6 +264,14 @@ TEST_F(LossRepairTest, LossBehindAStandingQueueIsNotRepaired) {
   EXPECT_EQ(get_resent_count(), resent_count + 20);
 }
 
+TEST_F(LossRepairTest, RouteThatGrewLongerWhileThePairWasIdleIsNoQueue) {
+  fleet.advance(5s);
+  forward_link.delays = {6ms, 6ms};
+  drop_originals(20);
+  send_stream(2s, 1ms);
+  expect_all_delivered();
+}
+
 /// The parameter is the size from which the underlay drops Geneve headers.
 class OptionFilterTest : public LossRepairTest, public ::testing::WithParamInterface<size_t> {};
 
