@@ -51,7 +51,11 @@ It now begins at the old owner's last packet, and only the measured spread follo
 
 The first hand-back flushed `overlayd` 100 µs after it had closed the gate of the received packets. `owner-change-reorders-with-rps` then showed one inversion in 50 changes.
 By the code, a packet could still be on its way through the segmenter, which the old hold's 4 ms had covered by accident. Both directions now wait those 4 ms before the owner changes.
-That is still a timeout: a softirq that is later than that can reorder a packet, as in 0.4.0.
+The next run had 5 inversions, so the classifier now also counts the packets in the segmenter, and a hand-back waits for them.
+The first flag for that count made the mark of a released packet look like the segmenter's, and reordered 1,607 frames.
+
+With the count, 150 changes beside two busy loops on the RPS CPU had no inversion. Before it, five runs of 50 changes had 1, 5, 0, 0 and 1. The cause is not proven:
+the only inversion whose time is known fell into a take-over, which the count does not affect. See [the bug](bugs/owner-change-reorders-with-rps.md).
 
 ## Frames lost inside a sender
 

@@ -21,6 +21,8 @@ using Clock = std::chrono::steady_clock;
 /// A received packet passes softirq queues, which have no marker, on its way to the VXLAN device or
 /// through the segmenter to overlayd.
 constexpr Duration kSoftirqDelay = 4ms;
+/// A packet that has not left the segmenter by then was dropped in it.
+constexpr Duration kSegmenterTimeout = 200ms;
 /// Lets a packet that passed the classifier just before the change reach overlayd's queue.
 constexpr Duration kClassifierExitDelay = 100us;
 /// The traffic is observed for at least this part of the longest expected hold.
@@ -150,6 +152,12 @@ void OwnerChange::change_owner() {
     }
   }
   std::this_thread::sleep_for(kSoftirqDelay);
+  // See count_segmenter_packets().
+  const std::atomic_ref segmenter_count(destinations_.get_gate(kUnknownDestination));
+  while (static_cast<int64_t>(segmenter_count.load()) > 0 &&
+         Clock::now() < closed_at_ + kSegmenterTimeout) {
+    std::this_thread::sleep_for(kClassifierExitDelay);
+  }
   changed_at_ = Clock::now();
   flush_deadline_ = changed_at_ + kFlushTimeout;
   schedule_->set_change_time(changed_at_);

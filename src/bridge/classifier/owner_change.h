@@ -32,6 +32,17 @@ inline constexpr uint32_t kToTunnelFlag = 0x2000;
 /// For a packet that had kTransmitHoldMark.
 inline constexpr uint32_t kToNewQdiscFlag = 0x4000;
 
+/// Beside kSegmenterMark, if count_segmenter_packets() has counted the packet.
+inline constexpr uint32_t kOwnerChangeFlag = 0x8000;
+
+/// A hand-back must not flush overlayd while packets for it are in the segmenter. Their count is in
+/// the gate of kUnknownDestination, in units of kGateIncrement, so that gate never closes.
+inline void count_segmenter_packets(int64_t packet_count) {
+  if (volatile Destination* entry = find_value(gate_map, kUnknownDestination)) {
+    __sync_fetch_and_add(&entry->gate, packet_count * kGateIncrement);
+  }
+}
+
 /// Returns 0 unless an owner change is under way.
 inline uint32_t find_owner_hold_device() {
   const uint32_t* ifindex = find_value(owner_hold_map, 0);

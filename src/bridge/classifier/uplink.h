@@ -9,7 +9,8 @@
 namespace overlay::bridge::bpf {
 
 inline bool has_segmenter_mark(const __sk_buff* skb) {
-  return (skb->mark & ~(kCountedFlag | kMergedFlag | kSlotMask)) == kSegmenterMark;
+  return (skb->mark & ~(kCountedFlag | kMergedFlag | kOwnerChangeFlag | kSlotMask)) ==
+         kSegmenterMark;
 }
 
 /// True if GRO or a sender behind a veth pair has made one inner packet of several. The datagrams
@@ -123,6 +124,9 @@ inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevic
     if ((skb->mark & kCountedFlag) != 0 && state.segmenter_packet_count > 0) {
       __sync_fetch_and_add(&state.segmenter_packet_count, -1);
     }
+    if ((skb->mark & kOwnerChangeFlag) != 0) {
+      count_segmenter_packets(-1);
+    }
     // GRO has verified the outer checksums, and Linux 6.1 gives the segments wrong ones.
     if ((skb->mark & kMergedFlag) != 0) {
       const uint16_t no_checksum = 0;
@@ -144,6 +148,10 @@ inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevic
   if (const uint32_t mark = select_segmenter_mark(skb, state, load_big_endian<uint16_t>(tunnel),
                                                   udp_offset + sizeof tunnel, packet_count)) {
     skb->mark = mark | device.slot;
+    if (find_owner_hold_device() != 0) {
+      skb->mark |= kOwnerChangeFlag;
+      count_segmenter_packets(packet_count);
+    }
     return redirect_packet(state.segmenter_ifindex, 0);
   }
   return send_to_daemon(skb, state, udp_offset, ip, tunnel);
