@@ -24,7 +24,7 @@ static_assert(kMaxHostCount * 300 + kMaxNetworkCount * 200 + kMaxVmCount * 800 +
               kMaxFileSize);
 const std::vector<std::string_view> kVerdictNames = {"deny", "allow"};
 /// A comment, so that release 0.4.0 reads an export too.
-constexpr std::string_view kExportMarker = "\n# exported at revision ";
+constexpr std::string_view kExportMarker = "# exported at revision ";
 constexpr std::string_view kHistorySeparator = " of history ";
 
 void read_export_version(std::string_view text, const std::string& file_name,
@@ -228,7 +228,7 @@ InventoryFile parse_inventory(std::string_view text, const std::string& file_nam
 std::string format_inventory(const schema::InventorySpec& spec) {
   std::string text = fmt::format("version = {}", kFileVersion);
   if (spec.has_version()) {
-    text += fmt::format("{}{}{}{:016x}", kExportMarker, spec.version().revision(),
+    text += fmt::format("\n{}{}{}{:016x}", kExportMarker, spec.version().revision(),
                         kHistorySeparator, spec.version().history_id());
   }
   text += "\n";
