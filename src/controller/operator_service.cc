@@ -181,6 +181,9 @@ grpc::Status OperatorService::MakeChange(grpc::ServerContext* context,
         return state.lost_revision == 0 ||
                have_all_hosts_reported(state, request->edit().replace());
       });
+      replica_.read_state([&](const FleetState& state) {
+        check_omitted_settings(*context, state.inventory, request->edit().replace());
+      });
     }
     if (const schema::InventoryEdit& edit = request->edit();
         edit.has_replace() || edit.has_remove_hosts() || !edit.add().networks().empty() ||

@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "inventory/inventory.h"
 #include "schema/operator_api.pb.h"
 
 namespace overlay::controller {
@@ -16,5 +17,11 @@ std::string describe_host_refusal(const std::string& software_version);
 /// those of release 0.4.0.
 void check_client_release(const grpc::ServerContext& context,
                           const schema::v1::ChangeRequest& request);
+
+/// Throws inventory::RequestError if `spec` may come from overlayctl 0.4.0, and turns off a
+/// network's `loss_repair`, which that release neither exports nor reads.
+void check_omitted_settings(const grpc::ServerContext& context,
+                            const inventory::Inventory& inventory,
+                            const schema::InventorySpec& spec);
 
 }  // namespace overlay::controller

@@ -89,6 +89,7 @@ void OperatorClient::reset_deadline() {
 void OperatorClient::connect() {
   grpc::ChannelArguments arguments;
   arguments.SetSslTargetNameOverride(std::string(controller::kServerName));
+  arguments.SetString(GRPC_ARG_SECONDARY_USER_AGENT_STRING, "overlay/" OVERLAY_VERSION);
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   // Ends a long call to a replica that hangs.
