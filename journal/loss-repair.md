@@ -44,13 +44,13 @@ The other 33 cells were not run.
 | pfifo 256, 8 streams | 180 / 183 / 181 | 29 / 0.28 / 0.28 | 0.23 / 0.23 / 0.12 | 222 / 18 / 17 | 149 / 17 / 18 |
 | Outage of 50 ms, 8 streams | 99 / 94 / 98 | 0.67 / 0.14 / 0.15 | 0.04 / 1.6 / 0 | 49 / 41 / 92 | 5.8 / 7.2 / 6.7 |
 
-At 1% and 4 ms, the runs of 0.4.0 had 142, 158 and 170 Mbit/s, and those of `loss_repair` 173, 185 and 136. Pacing doubles the quiet p99 after a brief outage.
+At 1% and 4 ms, the runs of 0.4.0 had 142, 158 and 170 Mbit/s, and those of `loss_repair` 173, 185 and 136. After a brief outage its quiet p99 is twice that of 0.4.0, probably because of the pacing.
 
 ## Failures and wrong guesses
 
 - **Two remembered streams were too few.** In simulation seed 89, late markers of two earlier processes evicted the live stream, whose receiver then asked for delivered frames. It now keeps four,
   and a sender repairs nothing for a receiver that claims no position on a path that it has acknowledged.
-- **Repairs resumed under a backlog.** One second after an outage they hid the losses of the paced release, and the quiet tenant lost 20 to 1,722 frames in 8 of 8 runs, against 0 to 1 by default.
+- **Repairs resumed under a backlog.** One second after an outage they hid the losses of the paced release, and the quiet tenant lost 20 to 1,722 frames in 8 of 8 runs. By default it lost 0 or 1 in four runs, and 345 in one that shared its CPUs with two other fleets.
   A backlog now prolongs a stop, and four runs lost 0, 0, 17 and 1.
 - **The base round trip outlived an idle period.** After a cell without delay, a delay of 4 ms looked like a standing queue, and cubic got 28 Mbit/s. A pair now forgets the base after 2 s without a reply.
 - **A share of 1/32 was the first guess.** By calculation it could not carry the 10% loss of `repeated-requests-exhaust-budget`, so it is 1/16, and a repeated request costs nothing.
