@@ -29,7 +29,7 @@ foreach(name contract-with-blocked-port rollback-with-blocked-port exempt-gatewa
 endforeach()
 foreach(name host-faults downgrade underlay-faults mtu forgery random-faults size-faults move-faults
     move-outages upgrade-faults delay-jumps long-delay restart-races random-tenants random-builds
-    switch-overflows-hold lossy-switch-overflows-hold
+    switch-overflows-hold lossy-switch-overflows-hold lossy-switch-without-repair
     random-adoption mixed-faults receiver-restarts crash-after-move stale-after-move
     move-beside-host-without-agent
     move-controller-outage move-paused-peer move-dead-bystander move-dead-old-host move-dead-path
