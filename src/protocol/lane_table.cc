@@ -281,6 +281,12 @@ bool LaneTable::is_vetted(size_t lane, PathId next, const PeerSession& session) 
          paths_[next].get_marked_until() >= path.get_failed_at();
 }
 
+bool LaneTable::needs_vetting(size_t lane, PathId next, const PeerSession& session, Time now) {
+  // No reply vets a path in quarantine, so each one would cause another marker.
+  const Path& path = edit_path(next);
+  return !path.is_healthy() || (!path.is_quarantined(now) && !is_vetted(lane, next, session));
+}
+
 bool LaneTable::needs_probe(const Lane& lane, PathId next, Time now) const {
   const PathMtu& mtu = paths_[next].get_mtu();
   return mtu.get_limit() < paths_[lane.get_path()].get_mtu().get_limit() &&
@@ -418,7 +424,7 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
   const PathId next_id = next_paths_[index];
   Path& next = edit_path(next_id);
   demands[next_id].needs_answer |= (next.is_fenced() && !next.is_quarantined(now)) ||
-                                   !next.is_healthy() || !is_vetted(index, next_id, session);
+                                   needs_vetting(index, next_id, session, now);
   demands[next_id].is_urgent |= has_held_frames;
   if (has_held_frames && has_lane(demand.large_frame_lanes, index) &&
       demands[next_id].needs_answer && !next.get_mtu().is_measured()) {
@@ -432,7 +438,7 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
     current.has_replacement = true;
   } else if (!path.is_healthy() || !is_vetted(index, next_id, session) ||
              next.is_quarantined(now)) {
-    add_survey_demands(index, session, demands);
+    add_survey_demands(index, session, now, demands);
   }
   if (next_id != lane.get_path() && (is_leaving || session.can_send(get_format(next_id), now))) {
     if (needs_probe(lane, next_id, now)) {
@@ -456,7 +462,8 @@ void LaneTable::add_lane_demands(size_t index, const LaneDemand& demand, const P
   }
 }
 
-void LaneTable::add_survey_demands(size_t index, const PeerSession& session, PathDemands& demands) {
+void LaneTable::add_survey_demands(size_t index, const PeerSession& session, Time now,
+                                   PathDemands& demands) {
   const Lane& lane = lanes_[index];
   const PathSet paths =
       get_allowed_paths(index, session.get_target()) & ~to_path_set(lane.get_path());
@@ -466,7 +473,7 @@ void LaneTable::add_survey_demands(size_t index, const PeerSession& session, Pat
   const PathId answered_path = make_path_id(
       session.get_target(), session.get_monitor(session.get_target()).get_answered_port());
   visit_paths(needs_all_ports ? paths : paths & to_path_set(answered_path), [&](PathId id) {
-    demands[id].needs_answer |= !edit_path(id).is_healthy() || !is_vetted(index, id, session);
+    demands[id].needs_answer |= needs_vetting(index, id, session, now);
   });
 }
 

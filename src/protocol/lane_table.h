@@ -149,6 +149,8 @@ class LaneTable {
   PathId select_path(size_t lane, const PeerSession& session, Time now) const;
   /// False while `next` has not answered since the lane's own or preferred path fell silent.
   bool is_vetted(size_t lane, PathId next, const PeerSession& session) const;
+  /// True if a marker's reply could make `next` healthy or vetted.
+  bool needs_vetting(size_t lane, PathId next, const PeerSession& session, Time now);
   /// True if the lane's frames may be larger than `next` is known to carry.
   bool needs_probe(const Lane& lane, PathId next, Time now) const;
   void advance_lane(size_t index, const PeerSession& session, const LaneDemand& demand, Time now,
@@ -160,7 +162,7 @@ class LaneTable {
   void add_scan_demands(const Lane& lane, Time now, PathDemands& demands) const;
   /// Tests the port that last answered along with the first choice to replace the lane's path, and
   /// all ports once one of those has failed too.
-  void add_survey_demands(size_t index, const PeerSession& session, PathDemands& demands);
+  void add_survey_demands(size_t index, const PeerSession& session, Time now, PathDemands& demands);
   void add_search_hints(PathDemands& demands, Time now) const;
   Time send_fence_request(const PathDemands& demands, const PathEnvironment& environment);
   void apply_fenced_paths(PathSet paths, const wire::ControlMessage& reply,
