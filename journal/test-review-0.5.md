@@ -13,7 +13,7 @@ To see what the setting hides, the review ran most of them without it.
 
 | Test | Verdict | Reason |
 |---|---|---|
-| `core/restart-after-detour-repeats-frames` | Restored; **hid a regression** | Without the setting, every run repeated 6 to 32 frames, also with a handover. `-without-repair` guards the default. Commit 31cf8650 is meant to fix it, which this review has not seen |
+| `core/restart-after-detour-repeats-frames` | Restored; **hid a regression** | Without the setting, every run repeated 6 to 32 frames, also with a handover. `-without-repair` guards the default. With the fix in 31cf8650, 3 of 3 runs repeated nothing. They lost 154 to 199 frames, which the script does not judge, and which the setting prevents |
 | `scenarios/lossy-switch-overflows-hold` | Restored; **fails** | With the setting, it failed 3 of 3 runs, the last at 9de099d6: about 75,000 frames lost inside the sender, over 1,000 late signals, delays of 8 s. Those runs were also void, because the ring was full. Release 0.4.0 passed 2 of 2 on the same CPUs. Without the setting it failed 2 of 2 at b1734d1a and passed 3 of 3 at 9de099d6. That form is now `lossy-switch-without-repair` |
 | `core/k14-xdp-overflow-drops-other-tenant` | Restored; **can fail** | Repairs hide what the ring drops, and its `.xfail` is deleted. Without the setting, the quiet tenant lost 5 of 14,930 frames at 3ef74a9a and none at b1734d1a, in one run each. `-without-repair` has no `.xfail`, because the loss is intermittent |
 | `core/refused-fence-repeats-frames`, `segments-stall-falling-mtu`, `brief-outage-exceeds-window` | Restored | They pass without the setting, and now run both ways |
