@@ -13,8 +13,13 @@ An outage is 3 s without a successful request from any thread, so a long decisio
 **Cost:** after an outage of etcd or of all replicas, one dead host blocks `export`, new networks and steps up. Two things bound that.
 A replica that is not waiting vouches for the store, so a rolling restart needs no host. And `overlayctl confirm-store` ends the wait.
 
+`confirm-store` first returned at its commit. A replica that read the entry only at the end of its outage then began to wait, for 3 s until
+another one vouched, or indefinitely if that one stopped. The command now returns once every replica with a lease has sent a new heartbeat that
+reports a confirmed store. That takes about 3 s, or the 5 s in which a dead replica's lease expires.
+
 | Rejected | Why |
 |---|---|
+| Accepting a confirmation that a replica reads at the end of its outage | A backup from during that outage can contain it |
 | `--skip-absent` on each command | The cloud's `network add` and a running rollout have no operator to pass it |
 | Trusting an intact state directory | It may come from the same copy, or from a replica that was down meanwhile |
 | Deleting the state directory too | In a fleet of unmanaged hosts, it is the only evidence of a lost change |

@@ -5,6 +5,39 @@
 #include "inventory/edit.h"
 
 namespace overlay::controller {
+namespace {
+
+/// The one in a lagging directory, the one in etcd, and the one that the replica is still writing.
+constexpr size_t kMaxEarlierHeartbeatCount = 3;
+
+}  // namespace
+
+const HeartbeatHistory::Counts& HeartbeatHistory::add_heartbeat(
+    const std::string& replica_id, const schema::ReplicaHeartbeat& heartbeat) {
+  Counts& counts = counts_[replica_id];
+  if (std::exchange(counts.last_count, heartbeat.count()) != heartbeat.count()) {
+    ++counts.seen_count;
+    counts.confirming_count = heartbeat.is_store_unconfirmed() ? 0 : counts.confirming_count + 1;
+  }
+  return counts;
+}
+
+size_t HeartbeatHistory::get_seen_count(std::string_view replica_id) const {
+  const auto entry = counts_.find(replica_id);
+  return entry == counts_.end() ? 0 : entry->second.seen_count;
+}
+
+std::vector<std::string> HeartbeatHistory::find_unconfirmed_replicas(
+    const HostDirectory& directory) {
+  std::vector<std::string> replica_ids;
+  for (const auto& [replica_id, heartbeat] : directory.get_heartbeats()) {
+    if (add_heartbeat(replica_id, heartbeat).seen_count <= kMaxEarlierHeartbeatCount ||
+        heartbeat.is_store_unconfirmed()) {
+      replica_ids.push_back(replica_id);
+    }
+  }
+  return replica_ids;
+}
 
 std::string describe_rejoin_wait(const std::vector<std::string>& awaited_hosts) {
   return fmt::format(
@@ -14,7 +47,7 @@ std::string describe_rejoin_wait(const std::vector<std::string>& awaited_hosts) 
 }
 
 void RejoinWait::start_wait(const FleetState& state, bool is_first_load) {
-  heartbeats_.clear();
+  heartbeats_ = {};
   // That of the backup and, in a running replica's directory, the last one from before the restore.
   outdated_heartbeat_count_ = is_first_load ? 1 : 2;
   const absl::MutexLock lock(&mutex_);
@@ -38,11 +71,7 @@ void RejoinWait::update_wait(const FleetState& state, const HostDirectory& direc
     return end_wait("a recovery has begun");
   }
   for (const auto& [replica_id, heartbeat] : directory.get_heartbeats()) {
-    Heartbeats& seen = heartbeats_[replica_id];
-    if (std::exchange(seen.last_count, heartbeat.count()) != heartbeat.count()) {
-      ++seen.seen_count;
-      seen.confirming_count = heartbeat.is_store_unconfirmed() ? 0 : seen.confirming_count + 1;
-    }
+    const HeartbeatHistory::Counts& seen = heartbeats_.add_heartbeat(replica_id, heartbeat);
     // A replica writes one more to a restored store before it has read that store.
     if (seen.confirming_count > outdated_heartbeat_count_ + 1) {
       return end_wait(fmt::format("replica {} vouches for it", replica_id));
@@ -55,7 +84,7 @@ void RejoinWait::update_wait(const FleetState& state, const HostDirectory& direc
     const auto member = presence->get_members().find(name);
     return host == state.rollout.hosts.end() || !host->second.is_managed ||
            (member != presence->get_members().end() &&
-            heartbeats_[member->second.replica_id].seen_count > outdated_heartbeat_count_);
+            heartbeats_.get_seen_count(member->second.replica_id) > outdated_heartbeat_count_);
   });
   if (names.empty()) {
     return end_wait("every host has rejoined or left");

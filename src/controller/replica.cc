@@ -7,6 +7,7 @@
 #include "controller/memory_budget.h"
 #include "controller/operator_commands.h"
 #include "controller/status.h"
+#include "inventory/edit.h"
 #include "inventory/request_error.h"
 #include "protocol/generation.h"
 
@@ -29,6 +30,8 @@ constexpr auto kMaxReadInterval = 2 * kPollInterval;
 /// A host's longest backoff, and a second for its handshake.
 constexpr auto kRejoinTimeout = 3s;
 constexpr auto kHeartbeatInterval = 1s;
+/// An error must reach the client before the client's deadline.
+constexpr auto kAnswerMargin = 500ms;
 constexpr auto kCompactionInterval = 60s;
 constexpr size_t kMaxAttemptCount = 100;
 constexpr size_t kAttemptCountPerUpdate = 4;
@@ -517,6 +520,9 @@ api::ChangeResponse Replica::make_change(const api::ChangeRequest& request,
     future = inbox.changes.back().result.get_future();
   });
   ChangeResult result = future.get();
+  if (request.has_confirm_store() && !request.is_dry_run()) {
+    wait_for_confirmed_replicas(deadline - kAnswerMargin);
+  }
   if (!result.unlisted_hosts.empty()) {
     std::vector<std::string> names;
     names.reserve(result.unlisted_hosts.size());
@@ -531,6 +537,28 @@ api::ChangeResponse Replica::make_change(const api::ChangeRequest& request,
     result.response.mutable_affected_hosts()->Assign(names.begin(), names.end());
   }
   return std::move(result.response);
+}
+
+// A replica that reads the confirmation only after its outage must ignore it, because a backup can
+// contain one. It waits until a replica that has read it in time vouches for the store.
+void Replica::wait_for_confirmed_replicas(Clock::time_point deadline) {
+  HeartbeatHistory heartbeats;
+  while (true) {
+    // The directory is empty until it has been loaded, and then includes this replica.
+    const bool is_loaded = !directory_.get_heartbeats().empty();
+    const std::vector<std::string> replica_ids = heartbeats.find_unconfirmed_replicas(directory_);
+    if (is_loaded && replica_ids.empty()) {
+      return;
+    }
+    if (Clock::now() >= deadline) {
+      throw StoreUnavailable(
+          fmt::format("the confirmation is stored, but {} did not report it before the timeout",
+                      inventory::describe_names("replica", replica_ids)));
+    }
+    std::this_thread::sleep_for(kTickInterval);
+    // Throws if this replica stops or loses etcd.
+    synchronize();
+  }
 }
 
 void Replica::synchronize() {

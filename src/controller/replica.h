@@ -34,7 +34,8 @@ class Replica : public HostStreamListener {
 
   // The remaining functions are thread-safe.
 
-  /// Blocks until the request has committed. Throws RequestError or StoreUnavailable.
+  /// Blocks until the request has committed and, for confirm_store, until no replica with a lease
+  /// waits for hosts. Throws RequestError or StoreUnavailable.
   api::ChangeResponse make_change(const api::ChangeRequest& request, const std::string& actor,
                                   Clock::time_point deadline);
   /// Blocks until the state includes everything committed before the call. Throws StoreUnavailable.
@@ -103,6 +104,8 @@ class Replica : public HostStreamListener {
   void wait_for_priority_holder() const;
   void admit_candidates(const HostSessions::Streams& candidates);
   void update_rejoin_wait();
+  /// For the thread of a request. Throws StoreUnavailable at `deadline`.
+  void wait_for_confirmed_replicas(Clock::time_point deadline);
   /// Returns whether a tick was due.
   bool run_periodic_work(Clock::time_point now);
   void publish_heartbeat(Clock::time_point now);

@@ -192,8 +192,9 @@ Response OperatorClient::call_with_probes(grpc::Status (Stub::*method)(grpc::Cli
 
 api::ChangeResponse OperatorClient::make_change(api::ChangeRequest request, bool retries_refusal) {
   request.set_request_id(absl::Uniform<uint64_t>(absl::BitGen()));
-  const Clock::duration timeout =
-      request.edit().has_replace() ? kLongCallTimeout : kShortCallTimeout;
+  const Clock::duration timeout = request.edit().has_replace() || request.has_confirm_store()
+                                      ? kLongCallTimeout
+                                      : kShortCallTimeout;
   if (request.edit().has_replace()) {
     call(&Stub::CheckCapacity, inventory::measure_inventory(request.edit().replace()),
          kShortCallTimeout);

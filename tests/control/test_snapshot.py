@@ -1,11 +1,17 @@
 """Replicas that start on a store that may be restored, where no host reveals a lost change."""
+import contextlib
+import os
 import shutil
+import signal
+import subprocess
 import time
 
 import pytest
-from control_cluster import wait_until
+from control_cluster import TIMEOUT_S, wait_until
 from test_recovery import REJOIN_TIMEOUT_S
 from test_restore import start_controllers, start_hosts, stop_hosts_and_controllers
+
+MIN_OUTAGE_DURATION_S = 3
 
 
 def restart_on_snapshot(cluster, *host_names):
@@ -40,6 +46,45 @@ def test_start_without_a_restore_waits_until_the_store_is_confirmed(cluster):
     cluster.run_ctl("confirm-store")
     for controller in cluster.controllers:
         cluster.run_ctl("export", controllers=[controller])
+
+
+@contextlib.contextmanager
+def renew_leases(cluster):
+    """Keeps the lease of a paused replica from expiring, as a restart of etcd does for 5 s."""
+    with contextlib.ExitStack() as stack:
+        for lease_id in cluster.run_etcdctl("lease", "list").splitlines()[1:]:
+            process = stack.enter_context(subprocess.Popen(
+                ["etcdctl", "--endpoints", cluster.members[0].endpoint, "lease", "keep-alive",
+                 lease_id], stdout=subprocess.PIPE, env={**os.environ, "ETCDCTL_API": "3"}))
+            stack.callback(process.kill)
+            assert b"keepalived" in process.stdout.readline()
+        yield
+
+
+def test_confirmation_reaches_a_replica_that_reads_it_at_the_end_of_its_outage(cluster):
+    first, second = cluster.controllers
+    cluster.hosts["h4"].stop()
+    with renew_leases(cluster):
+        second.send_signal(signal.SIGSTOP)
+        time.sleep(MIN_OUTAGE_DURATION_S + 1)
+        command = cluster.make_ctl_command("confirm-store", controllers=[first])
+        with subprocess.Popen(**command) as confirmation:
+            wait_until(lambda: "confirm-store by" in first.log_path.read_text())
+            second.send_signal(signal.SIGCONT)
+            assert confirmation.wait(TIMEOUT_S) == 0
+    first.kill()
+    assert not cluster.get_status(controllers=[second]).get("awaited_hosts")
+    assert "waiting for 4 hosts" in second.log_path.read_text()
+    cluster.run_ctl("export", controllers=[second])
+
+
+def test_confirmation_fails_while_a_replica_with_a_lease_does_not_report_it(cluster):
+    first, second = cluster.controllers
+    with renew_leases(cluster):
+        second.send_signal(signal.SIGSTOP)
+        output = cluster.run_ctl("confirm-store", "--timeout", 8, controllers=[first], status=1)
+    assert "did not report it" in output
+    cluster.run_ctl("confirm-store", controllers=[first])
 
 
 def test_running_replica_vouches_for_the_store_to_one_that_restarts(cluster):
