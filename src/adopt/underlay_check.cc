@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 #include <linux/if_link.h>
-#include <poll.h>
 
 #include <algorithm>
 #include <chrono>
 
+#include "bridge/arrival_sample.h"
 #include "bridge/uplink_verdict.h"
 #include "common/address.h"
 #include "io/ipsec_policies.h"
@@ -20,20 +20,6 @@ using common::format_ipv4;
 
 constexpr auto kSampleDuration = std::chrono::milliseconds(250);
 constexpr size_t kMaxProblemCount = 16;
-/// The longest IPv4 header, and the tunnel's headers.
-constexpr uint32_t kSampleSize = 60 + bridge::kTunnelHeaderSize;
-
-/// It gets the packets that the firewall and IPsec have passed, for any address of the host.
-common::FileDescriptor open_sampling_socket() {
-  auto socket = common::check_descriptor(
-      ::socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_UDP), "open a raw socket");
-  io::attach_socket_filter(
-      socket.get(), SO_ATTACH_FILTER,
-      {BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, 0), BPF_STMT(BPF_LD | BPF_H | BPF_IND, 2),
-       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, bridge::kVxlanUdpPort, 0, 1),
-       BPF_STMT(BPF_RET | BPF_K, kSampleSize), BPF_STMT(BPF_RET | BPF_K, 0)});
-  return socket;
-}
 
 /// Returns the source address that the route to `peer` selects, or 0 if there is no route.
 /// `ifindex` is the device that the route must use, or 0.
@@ -78,28 +64,18 @@ std::vector<std::string> list_ipsec_problems(const HostView& view) {
 
 std::vector<std::string> list_arrival_problems(const HostView& view,
                                                std::span<const VxlanNetwork> networks) {
-  const common::FileDescriptor socket = open_sampling_socket();
   std::set<uint32_t> vnis;
   for (const VxlanNetwork& network : networks) {
     if (!network.guest_ports.empty()) {
       vnis.insert(network.vni);
     }
   }
+  if (vnis.empty()) {
+    return {};
+  }
   std::set<std::string> problems;
-  for (const auto deadline = std::chrono::steady_clock::now() + kSampleDuration;
-       !vnis.empty() && std::chrono::steady_clock::now() < deadline &&
-       problems.size() < kMaxProblemCount;) {
-    std::array<uint8_t, kSampleSize> packet{};
-    if (recv(socket.get(), packet.data(), packet.size(), 0) < 0) {
-      pollfd descriptor{.fd = socket.get(), .events = POLLIN};
-      poll(&descriptor, 1, 10);
-      continue;
-    }
-    const uint8_t* tunnel = &packet[size_t{4} * (packet[0] & 0x0f)];
-    const uint32_t vni = wire::load_big_endian<uint32_t>(tunnel + 12) >> 8;
-    const auto source = wire::load_big_endian<uint32_t>(&packet[12]);
-    const auto destination = wire::load_big_endian<uint32_t>(&packet[16]);
-    if (!bridge::is_vxlan_packet(tunnel) || !vnis.contains(vni)) {
+  for (const auto& [source, destination, vni] : bridge::sample_arrivals(kSampleDuration)) {
+    if (!vnis.contains(vni) || problems.size() == kMaxProblemCount) {
       continue;
     }
     if (!view.fleet_addresses.contains(source)) {
