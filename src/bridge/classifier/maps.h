@@ -36,6 +36,8 @@ extern "C" {
 /// The forwarder that has sent each peer's latest tenant packet. socket_redirect.bpf.cc adds the
 /// entries.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, Ipv4Address, SteeringOwner, 32768, 0> peer_map;
+/// The detour of the first fragment of a VXLAN packet, by its source and IP identification.
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_LRU_HASH, uint64_t, uint32_t, 32768, 0> detour_map;
 /// See Steering::get_kernel_frame_count().
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint64_t, 1, 0> kernel_drop_map;
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, ReceiverSets, 1, BPF_F_MMAPABLE>

@@ -105,15 +105,74 @@ inline int check_decapsulated_frame(__sk_buff* skb, State& state) {
   return kDrop;
 }
 
+/// A value of detour_map. The others are the segmenter's marks, and 0 for no detour.
+inline constexpr uint32_t kHoldDetour = 1;
+
+inline uint64_t make_datagram_key(const uint8_t* ip) {
+  return uint64_t{load_big_endian<Ipv4Address>(ip + 12)} << 16 | load_big_endian<uint16_t>(ip + 4);
+}
+
+inline void record_detour(const uint8_t* ip, uint32_t detour) {
+  if ((load_big_endian<uint16_t>(ip + 6) & kMoreFragments) != 0) {
+    set_value(detour_map, make_datagram_key(ip), detour);
+  }
+}
+
+inline int send_to_segmenter(__sk_buff* skb, State& state, uint32_t mark, uint32_t packet_count) {
+  skb->mark = mark;
+  if (find_owner_hold_device() != 0) {
+    skb->mark |= kOwnerChangeFlag;
+    count_segmenter_packets(packet_count);
+  }
+  return redirect_packet(state.segmenter_ifindex, 0);
+}
+
+inline void count_segmenter_exit(const __sk_buff* skb, State& state) {
+  if ((skb->mark & kOwnerChangeFlag) != 0) {
+    count_segmenter_packets(-1);
+  }
+  if ((skb->mark & kCountedFlag) != 0 && state.segmenter_packet_count > 0) {
+    __sync_fetch_and_add(&state.segmenter_packet_count, -1);
+  }
+}
+
+/// Linux discards a datagram if over 64 fragments from its source arrive between two of its own
+/// (ipfrag_max_dist). So a later fragment takes the detour of the first one, whose verdict the
+/// reassembled packet keeps.
+inline int follow_first_fragment(__sk_buff* skb, State& state, const SteeringDevice& device,
+                                 const uint8_t* ip) {
+  if (has_segmenter_mark(skb)) {
+    count_segmenter_exit(skb, state);
+    skb->mark = 0;
+    skb->tc_index = kVerdictDaemon;
+    return kContinue;
+  }
+  const uint32_t* entry = find_value(detour_map, make_datagram_key(ip));
+  const uint32_t detour = entry != nullptr ? *entry : 0;
+  if ((detour == kHoldDetour || skb->mark == kReleasedMark) &&
+      hold_received_packet(skb, state, device.slot)) {
+    return kDrop;
+  }
+  if (detour == 0 || detour == kHoldDetour) {
+    return kContinue;
+  }
+  if ((detour & kCountedFlag) != 0) {
+    __sync_fetch_and_add(&state.segmenter_packet_count, 1);
+  }
+  return send_to_segmenter(skb, state, detour | device.slot, 1);
+}
+
 inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& device) {
   alignas(8) uint8_t ip[kIpv4HeaderSize];
   // A packet has a verdict if another uplink lies below this one.
   if (skb->tc_index == kVerdictDaemon || skb->tc_index == kVerdictKernel ||
       skb->protocol != swap_big_endian(kEtherTypeIpv4) ||
       load_bytes(skb, kEthernetHeaderSize, ip, sizeof ip) != 0 || ip[9] != kProtocolUdp ||
-      load_big_endian<uint32_t>(ip + 16) != state.host_address ||
-      (load_big_endian<uint16_t>(ip + 6) & kFragmentOffsetMask) != 0) {
+      load_big_endian<uint32_t>(ip + 16) != state.host_address) {
     return kContinue;
+  }
+  if ((load_big_endian<uint16_t>(ip + 6) & kFragmentOffsetMask) != 0) {
+    return follow_first_fragment(skb, state, device, ip);
   }
   const uint32_t udp_offset = kEthernetHeaderSize + (ip[0] & 0x0f) * 4;
   alignas(8) uint8_t tunnel[kTunnelHeaderSize];
@@ -121,12 +180,7 @@ inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevic
     return kContinue;
   }
   if (has_segmenter_mark(skb)) {
-    if ((skb->mark & kCountedFlag) != 0 && state.segmenter_packet_count > 0) {
-      __sync_fetch_and_add(&state.segmenter_packet_count, -1);
-    }
-    if ((skb->mark & kOwnerChangeFlag) != 0) {
-      count_segmenter_packets(-1);
-    }
+    count_segmenter_exit(skb, state);
     // GRO has verified the outer checksums, and Linux 6.1 gives the segments wrong ones.
     if ((skb->mark & kMergedFlag) != 0) {
       const uint16_t no_checksum = 0;
@@ -140,19 +194,18 @@ inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevic
   const uint32_t packet_count = skb->gso_size != 0 && skb->gso_segs != 0 ? skb->gso_segs : 1;
   const SteeringOwner owner = state.owner;
   if (!is_control && hold_received_packet(skb, state, device.slot)) {
+    record_detour(ip, kHoldDetour);
     return kDrop;
   }
   if (!is_control && owner == kOwnerKernel) {
+    record_detour(ip, 0);
     return send_to_kernel(skb);
   }
-  if (const uint32_t mark = select_segmenter_mark(skb, state, load_big_endian<uint16_t>(tunnel),
-                                                  udp_offset + sizeof tunnel, packet_count)) {
-    skb->mark = mark | device.slot;
-    if (find_owner_hold_device() != 0) {
-      skb->mark |= kOwnerChangeFlag;
-      count_segmenter_packets(packet_count);
-    }
-    return redirect_packet(state.segmenter_ifindex, 0);
+  const uint32_t mark = select_segmenter_mark(skb, state, load_big_endian<uint16_t>(tunnel),
+                                              udp_offset + sizeof tunnel, packet_count);
+  record_detour(ip, mark);
+  if (mark != 0) {
+    return send_to_segmenter(skb, state, mark | device.slot, packet_count);
   }
   return send_to_daemon(skb, state, udp_offset, ip, tunnel);
 }
