@@ -57,7 +57,7 @@ At 1% and 4 ms, the runs of 0.4.0 had 142, 158 and 170 Mbit/s, and those of `los
 
 ## What remains
 
-- **By default, the quiet p99 at 1% loss is about 80 ms**, against 1 to 5 ms that were measured earlier without numbers. The pause of a lane whose last frame is missing is the likely cause. It was not traced.
+- The default's quiet p99 of about 80 ms in the table was [a pause for single drops](bugs/random-loss-pauses-lanes.md). It is now about 4 ms, but two drops in a row can still pause a path for 110 ms.
 - A route that gets longer under traffic, within 2 s of recurring losses, looks like a queue. Repairs then stop for up to 60 s.
 - A queue of under 1 ms is invisible, and so is one that was full before the pair began. Only the budget limits repairs there, to about 6% of the traffic.
 - The budget is for each worker and peer, not for each source port.

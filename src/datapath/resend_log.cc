@@ -306,7 +306,8 @@ std::optional<protocol::MissingFrame> ResendLog::find_missing_frame(
     copy = copy->next;
   }
   if (copy != nullptr) {
-    const protocol::MissingFrame missing = {copy->sent_at, copy->outer_size, copy->is_repeat};
+    const protocol::MissingFrame missing = {copy->sent_at, copy->outer_size, copy->is_repeat,
+                                            copy->next == nullptr};
     if (should_repeat(missing)) {
       return missing;
     }

@@ -299,8 +299,9 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
       fence_time_ = request_time;
     }
     if (missing_frame) {
-      // A fault that has silenced the path or the peer explains the loss better than the size.
-      may_be_size_loss_ = missing_frame->outer_size > kMinPathMtu && is_healthy() &&
+      // A fault that has silenced the path or the peer explains the loss better.
+      is_loss_isolated_ = (missing_frame->is_single || missing_frame->outer_size > kMinPathMtu) &&
+                          is_healthy() &&
                           missing_frame->sent_at > std::max(failed_at_, session.get_resumed_at());
       is_suspect_ = is_loss_reported_ = true;
       const Time lost_at = missing_frame->sent_at + kPathTimeout;
@@ -308,7 +309,7 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
       recheck_at_ = std::min(now + kRecheckInterval, lost_at);
     } else {
       recheck_at_ = kDistantPast;
-      may_be_size_loss_ = false;
+      is_loss_isolated_ = false;
       is_suspect_ &= request_time < std::min(is_pausing() ? kNever : round_time_, last_sent_);
       is_loss_reported_ &= is_suspect_;
       drain_replied_at_ = marked_until_ < last_sent_ ? now : drain_replied_at_;

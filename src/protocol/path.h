@@ -39,6 +39,8 @@ struct MissingFrame {
   size_t outer_size;
   /// It was itself the repeat of a lost frame.
   bool is_repeat;
+  /// No other frame of the path is missing.
+  bool is_single = false;
 };
 
 /// What a path needs in order to send.
@@ -171,7 +173,7 @@ class Path {
  private:
   enum class Fence : uint8_t { kNone, kRequested, kReported, kGranted };
 
-  bool is_pausing() const { return is_loss_reported_ && may_pause_ && !may_be_size_loss_; }
+  bool is_pausing() const { return is_loss_reported_ && may_pause_ && !is_loss_isolated_; }
   Time get_loss_time() const { return std::max(failed_at_, replied_at_) + kSilenceDuration; }
   Time get_silence_time(const PeerSession& session, Time now) const;
   /// A paused peer reads its queue when it resumes, so its idle times hide a loss just after that.
@@ -222,8 +224,8 @@ class Path {
   bool is_loss_reported_ = false;
   /// A marker has confirmed that. A further one would void the fence request.
   bool has_lost_frames_ = false;
-  /// The missing frame may have exceeded the MTU, which must not delay smaller frames.
-  bool may_be_size_loss_ = false;
+  /// The missing frame is a single drop or may have exceeded the MTU, so no later one waits for it.
+  bool is_loss_isolated_ = false;
   bool may_pause_ = false;
   bool has_own_frames_ = false;
   bool is_repeatable_ = true;
