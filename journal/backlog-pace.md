@@ -39,9 +39,9 @@ In virtual time, `BacklogTest` has a queue of 256 packets. Release 0.4.0 overflo
 
 A tenant that uses most of a link keeps its delay until the spare capacity has carried its backlog. Its frames still expire after 6.5 s.
 
-## Open: a backlog drains too slowly under random loss or at a long round trip
+## A backlog drained too slowly under random loss or at a long round trip
 
-`scenarios/lossy-switch-overflows-hold.toml` loses frames inside the sender (66,570 in one of two runs), which release 0.4.0 does not. The causes are in `ReleaseWindow::resize_window`:
+`scenarios/lossy-switch-overflows-hold.toml` lost frames inside the sender (66,570 in one of two runs), which release 0.4.0 does not. The causes were in `ReleaseWindow::resize_window`:
 
 1. A window with a loss never grows, and at 8% loss nearly every window has one. Each reply timeout or delayed reply halves the size, so it only falls.
 2. While the guest sends, one frame leaves for each that it adds, which hides the small window. When it stops, the rest leaves through that window and expires.
@@ -49,9 +49,11 @@ A tenant that uses most of a link keeps its delay until the spare capacity has c
 3. A window takes two round trips. Over 250 ms, each one therefore exceeds `kBaseRoundTripTimeout` and resets the size, even without queue delay.
    A trace of `scenarios/switch-overflows-hold.toml` showed a constant 4,000 frames/s.
 
-An attempt let a window with loss but no queue delay double up to the rate at which the frames were held, and reset the size only after a congested reply. No frame expired in virtual time.
-It was not adopted: `heal-burst-drops-other-tenants-with-repair` passed 2 of 11 runs of its four versions, against 5 of 6 without it, at load averages of 107 to 188.
+The fix lets a window with loss but no queue delay double up to the rate at which the frames were held, and resets the size only after a congested reply. No frame expired in virtual time.
+It was at first rejected: `heal-burst-drops-other-tenants-with-repair` passed 2 of 11 runs of its four versions, against 5 of 6 without it, at load averages of 107 to 188.
 The cause of that difference is unknown. Removing a rule that exempted frames over 5 s old from the window did not remove it.
+At a load of 40 to 70, with six CPUs for each fleet and raised priority, it then passed 6 of 6 (0 to 7 probes lost) and 3 of 3 without `loss_repair`, against 2 of 3 without the fix.
+It was adopted for that, and because a loss inside the sender by default is worse.
 Two of its runs of the lossy scenario still broke P7, with delays of 5.8 s and 2.5 s. In traces, the backlog's age grew while full windows left, so its lane was probably blocked between them.
 
 The number of held frames divided by the first frame's age overestimates the held rate, by a factor of 7 in one trace, probably because a lost frame at the front is younger than those behind it.

@@ -80,6 +80,7 @@ bool Backlog::may_hold_flow(size_t lane, VmKey source, uint32_t flow_hash) const
 
 bool Backlog::add_frame(size_t lane, HeldFrame* frame, uint32_t flow_hash) {
   const bool is_first = !has_frames(lane);
+  last_added_at_ = context_.now;
   if (is_first) {
     large_frame_lanes_ &= ~(1U << lane);
   }
@@ -196,6 +197,14 @@ const HeldFrame* Backlog::get_first_frame(Turn turn) {
   return step_budget_ != 0 ? frame : nullptr;
 }
 
+Duration Backlog::get_age(Time time) const {
+  Time oldest_time = time - kMinPacedAge;
+  for (size_t lane = 0; lane < lanes_.size(); ++lane) {
+    oldest_time = std::min(oldest_time, get_oldest_time(lane));
+  }
+  return time - oldest_time;
+}
+
 bool Backlog::is_paced(const HeldFrame& frame) const {
   return can_reply_ && added_count_ == 0 && context_.now - frame.enqueued_at > kMinPacedAge;
 }
@@ -205,8 +214,8 @@ bool Backlog::admit_frame(const HeldFrame& frame, const protocol::PeerSession& s
     return true;
   }
   if (window_.is_idle(context_.now)) {
-    window_.start_backlog(group_.frame_count, context_.now - frame.enqueued_at,
-                          session.get_round_trip(), context_.now);
+    window_.start_backlog(group_.frame_count, get_age(context_.now), session.get_round_trip(),
+                          context_.now);
   }
   const bool is_admitted = window_.get_allowance(context_.now) != 0;
   limit_ = is_admitted ? limit_ : Limit::kWindow;
@@ -231,6 +240,7 @@ bool Backlog::finish_release() {
   added_count_ = 0;
   limit_ = std::exchange(step_budget_, 0) == 0 ? Limit::kStep : limit_;
   if (limit_ == Limit::kWindow) {
+    window_.update_held_rate(group_.frame_count, get_age(last_added_at_));
     // The pool would otherwise evict what it was extended for, only because of the pace.
     context_.hold_pool.extend_capacity(window_.get_deadline(context_.now) + kMaxPause);
   }

@@ -95,6 +95,8 @@ class Backlog {
   enum class Limit : uint8_t { kNone, kWindow, kStep };
 
   NetworkQueue& get_queue(size_t lane, uint32_t vni);
+  /// How old the oldest first frame of a queue is at `time`. At least kMinPacedAge.
+  protocol::Duration get_age(protocol::Time time) const;
   bool is_paced(const HeldFrame& frame) const;
 
   Context& context_;
@@ -102,6 +104,7 @@ class Backlog {
   std::array<LaneQueues, wire::kLaneCount> lanes_;
   protocol::ReleaseWindow window_;
   protocol::Time resent_at_ = protocol::kDistantPast;
+  protocol::Time last_added_at_ = protocol::kDistantPast;
   /// Since when frames have waited for a stalled uplink.
   protocol::Time stalled_since_ = protocol::kNever;
   /// For HoldQueue::reachable_until.

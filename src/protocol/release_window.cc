@@ -36,17 +36,33 @@ bool ReleaseWindow::is_idle(Time now) const {
 }
 
 uint32_t ReleaseWindow::limit_size(uint64_t size) const {
-  return std::clamp<uint64_t>(size, kMinSize, kMaxSize * (1 + base_round_trip_ / kMaxSizeInterval));
+  return std::clamp<uint64_t>(size, kMinSize,
+                              kMaxSize + kMaxSize * base_round_trip_ / kMaxSizeInterval);
 }
 
 void ReleaseWindow::start_backlog(uint32_t frame_count, Duration age,
                                   const RoundTripEstimator& round_trip, Time now) {
   base_round_trip_ = round_trip.get_latest();
   target_delay_ = std::clamp(4 * round_trip.get_variation(), kMinTargetDelay, kMaxTargetDelay);
-  size_ = limit_size(std::max<uint64_t>(get_initial_size(base_round_trip_),
-                                        frame_count * base_round_trip_ / age / 2));
+  min_round_trip_ = base_round_trip_;
+  max_age_ = {};
+  update_held_rate(frame_count, age);
+  size_ = get_held_size(base_round_trip_ / 2);
   uncongested_at_ = now;
   start_window(now);
+}
+
+void ReleaseWindow::update_held_rate(uint32_t frame_count, Duration age) {
+  // A lost frame at the front of a queue is younger than the frames behind it.
+  if (age >= max_age_) {
+    max_age_ = age;
+    held_frame_rate_ = frame_count * Duration(1s) / age;
+  }
+}
+
+uint32_t ReleaseWindow::get_held_size(Duration duration) const {
+  return limit_size(
+      std::max<uint64_t>(get_initial_size(base_round_trip_), held_frame_rate_ * duration / 1s));
 }
 
 void ReleaseWindow::start_window(Time now) {
@@ -57,23 +73,27 @@ void ReleaseWindow::start_window(Time now) {
 }
 
 void ReleaseWindow::resize_window(Duration round_trip, Time now) {
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
+  if (round_trip - base_round_trip_ < target_delay_) {
+    uncongested_at_ = now;
+  }
   if (base_round_trip_ == Duration{} || now - uncongested_at_ > kBaseRoundTripTimeout ||
       round_trip + target_delay_ < base_round_trip_) {
     base_round_trip_ = round_trip;
-    size_ = limit_size(get_initial_size(round_trip));
+    size_ = get_held_size(base_round_trip_ / 2);
     uncongested_at_ = now;
     return;
   }
   base_round_trip_ = std::min(base_round_trip_, round_trip);
   const Duration queue_delay = round_trip - base_round_trip_;
-  if (queue_delay < target_delay_) {
-    uncongested_at_ = now;
-  }
   if (queue_delay >= target_delay_) {
     size_ = limit_size(std::max<uint64_t>(size_ / 2, round_trip / kMaxFrameInterval));
   } else if (has_loss_) {
-    // A full queue has a constant delay. Random loss must not stop the release.
-    size_ = std::max(size_ / 2, std::min(size_, get_initial_size(base_round_trip_)));
+    // A full queue has a constant delay, so a loss halves a large window. Random loss occurs in
+    // every window, so it must not keep a small one from recovering.
+    const uint32_t max_size = queue_delay < target_delay_ / 2 ? 2 * size_ : size_;
+    size_ = std::max({size_ / 2, std::min(size_, get_initial_size(base_round_trip_)),
+                      std::min(max_size, limit_size(held_frame_rate_ * min_round_trip_ / 1s))});
   } else if (queue_delay >= target_delay_ / 2) {
     size_ = limit_size(size_ + size_ / 16);
   } else {

@@ -18,6 +18,9 @@ class ReleaseWindow {
   /// Begins with at least half the rate at which `frame_count` frames were held over `age`.
   void start_backlog(uint32_t frame_count, Duration age, const RoundTripEstimator& round_trip,
                      Time now);
+  /// Records that `frame_count` frames were held over `age`. Under loss without queue delay,
+  /// each window leaves at the rate for the largest `age`.
+  void update_held_rate(uint32_t frame_count, Duration age);
   /// Begins the next window once the last one is answered or has timed out. `answered_until` is
   /// when the newest answered request was sent. Call directly after each reply.
   void advance_window(Time answered_until, Time now);
@@ -34,6 +37,8 @@ class ReleaseWindow {
 
  private:
   uint32_t limit_size(uint64_t size) const;
+  /// The number of frames that were held within `duration`, and at least the initial size.
+  uint32_t get_held_size(Duration duration) const;
   void start_window(Time now);
   void resize_window(Duration round_trip, Time now);
 
@@ -44,9 +49,15 @@ class ReleaseWindow {
   Time uncongested_at_ = kDistantPast;
   /// The round trip without a queue.
   Duration base_round_trip_{};
+  /// Since the backlog began. Unlike `base_round_trip_`, it never includes a later standing queue.
+  Duration min_round_trip_{};
   /// Of the requests since the window began.
   Duration max_round_trip_{};
   Duration target_delay_{};
+  /// The largest `age` of the backlog.
+  Duration max_age_{};
+  /// In frames per second.
+  uint64_t held_frame_rate_ = 0;
   uint32_t size_ = 1;
   uint32_t sent_count_ = 0;
   bool has_loss_ = false;

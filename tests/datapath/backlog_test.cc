@@ -1,4 +1,6 @@
 // The release of held frames into a link that has little spare capacity.
+#include <random>
+
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -144,6 +146,85 @@ TEST_P(NearlyFullLink, OneBulkFlowTakesNoTurnOfAnotherNetwork) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, NearlyFullLink, ::testing::Values(100us, 2ms));
+
+/// The parameter is the seed. The link has no rate limit, and drops 8% of all packets.
+class LossyBacklog : public ::testing::TestWithParam<int> {
+ protected:
+  LossyBacklog() {
+    for (TestLink* link : {&fleet.get_link(0, 1), &fleet.get_link(1, 0)}) {
+      link->delays.fill(12ms);
+      link->filter = [this](const Datagram& /*datagram*/) { return generator() % 100 >= 8; };
+    }
+  }
+
+  /// Sends 64,000 frames/s, each of which ends with its send time.
+  void send_stream(Duration duration) {
+    for (const Time end = fleet.now() + duration; fleet.now() < end;) {
+      for (int count = 0; count < 16; ++count) {
+        Buffer frame = sender.make_frame(receiver.mac, 200);
+        wire::store_big_endian<uint64_t>(&frame[frame.size() - 8], (fleet.now() - start) / 1ns);
+        fleet.send_frame(sender, frame);
+      }
+      fleet.advance(250us);
+      fleet.sent_datagrams.clear();
+      for (const Buffer& frame : std::exchange(receiver.received_frames, {})) {
+        const Duration sent_after(wire::load_big_endian<uint64_t>(&frame[frame.size() - 8]));
+        max_delay = std::max(max_delay, fleet.now() - start - sent_after);
+      }
+    }
+  }
+
+  void run_outage(Duration duration) {
+    send_stream(500ms);
+    fleet.get_link(0, 1).blocked_formats = wire::kAllFormats;
+    send_stream(duration);
+    fleet.get_link(0, 1).blocked_formats = 0;
+    send_stream(500ms);
+  }
+
+  TestFleet fleet{2, STAGE_EXPANDED, datapath::EngineConfig().hold_capacity_bytes};
+  TestVm& sender = fleet.add_vm(0);
+  TestVm& receiver = fleet.add_vm(1);
+  std::mt19937 generator{static_cast<uint32_t>(GetParam())};
+  const Time start = fleet.now();
+  Duration max_delay{};
+};
+
+TEST_P(LossyBacklog, ShrinksWhileTheGuestSends) {
+  run_outage(300ms);
+  EXPECT_GT(max_delay, 250ms);
+  send_stream(3s);
+  max_delay = {};
+  send_stream(200ms);
+  EXPECT_LT(max_delay, 100ms);
+}
+
+TEST_P(LossyBacklog, LeavesBeforeItExpiresAfterTheGuestStops) {
+  run_outage(1800ms);
+  EXPECT_GT(max_delay, 1700ms);
+  fleet.advance(8s);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kDropHoldOverflow), 0);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kDropHoldTimeout), 0);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kTooBigSuspected), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LossyBacklog, ::testing::Range(0, 3));
+
+class DistantBacklog : public LossyBacklog {};
+
+TEST_P(DistantBacklog, ShrinksWhenAWindowTakesOverHalfASecond) {
+  for (TestLink* link : {&fleet.get_link(0, 1), &fleet.get_link(1, 0)}) {
+    link->delays.fill(190ms);
+    link->filter = [](const Datagram& /*datagram*/) { return true; };
+  }
+  send_stream(5s);
+  EXPECT_GT(max_delay, 500ms);
+  max_delay = {};
+  send_stream(200ms);
+  EXPECT_LT(max_delay, 200ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DistantBacklog, ::testing::Values(0));
 
 }  // namespace
 }  // namespace overlay::testing
