@@ -1,4 +1,5 @@
 // The relay hosts in a VM's entry. Host b is unmanaged, and has another VM of r1's network.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "protocol/move_steps.h"
@@ -72,7 +73,7 @@ TEST_F(RelayEditTest, OnlyAForcedRepeatOfTheMoveEndsTheRelay) {
 TEST_F(RelayEditTest, TheListKeepsTheFirstAndTheLatestHosts) {
   for (int index = 1; index <= 9; ++index) {
     const std::string number = std::to_string(index);
-    apply_edit("add { hosts { name: 'h" + number + "' address: 16777216" + number + " } }");
+    apply_edit(fmt::format("add {{ hosts {{ name: 'h{0}' address: 16777216{0} }} }}", number));
     move_cold("h" + number);
   }
   EXPECT_THAT(list_relay_hosts(), ElementsAre("a", "h2", "h3", "h4", "h5", "h6", "h7", "h8"));
