@@ -164,8 +164,12 @@ def test_moved_device_is_found_after_a_restart(fleet):
 def test_moved_device_that_cannot_be_entered_is_reported(fleet):
     host = fleet.add_host()
     host.start_daemon()
-    with move_device_away(host):
+    with move_device_away(host) as is_open:
+        wait_for_stored_descriptor(host)
         host.process.kill()
+        # The device keeper would pass the device on.
+        (host.runtime_directory / "devices.sock").unlink()
+        wait_until(lambda: not is_open())
         host.launch_process(wrapper=WITHOUT_SYS_ADMIN).wait_until_ready()
         assert "is in the network namespace" in host.get_status()["error"]
         assert not has_interface(host.interface)
