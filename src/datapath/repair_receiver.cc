@@ -335,6 +335,9 @@ protocol::PathSet RepairReceiver::abandon_silent_gaps(Peer& peer, uint8_t worker
     if (context_.now - open.last_arrival <= protocol::kPathTimeout / 2) {
       active_paths |= protocol::to_path_set(key.get_path());
     } else if (!protocol::has_path(fence.repeatable_paths(), key.get_path()) ||
+               // Without the path's last frame, the sender cannot tell which ones to repeat.
+               !protocol::has_path(get_worker(peer, key).paths.get_fingerprinted_paths(),
+                                   key.get_path()) ||
                fence.stream_id() != open.gap.get_stream_id() || open.gap.has_overtaken_packets()) {
       open.gap.skip_all();
     }

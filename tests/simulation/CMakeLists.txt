@@ -60,6 +60,11 @@ add_simulation_test(outages_beside_reboots --count 300 --check-resend --faults p
 # The end of a run adopts the unmanaged hosts, while a filter may still drop their VXLAN.
 add_simulation_test(adoption_beside_filter --count 300 --faults filter)
 
+# The receiver restarts, and a path dies while its first frames wait behind a gap.
+add_simulation_test(fence_before_first_delivery --seed 71035649)
+# An expected failure: journal/bugs/fence-discards-held-frames.md.
+add_simulation_test(open_fence_discards_held_frames --seed 71045411 --expect "P6 lost")
+
 # Each test stops at the first seed that breaks the promise, and fails if none does.
 function(add_safeguard_test safeguard violation)
   add_simulation_test(without_${safeguard}
