@@ -224,11 +224,15 @@ def test_kill_at_any_step_loses_nothing_and_either_command_recovers(lab, command
     steps = list_steps(lab, command)
     assert len(steps) >= 10
     for (system_call, number), recovery in zip(steps, itertools.cycle(STATE_AFTER)):
-        change_owner(lab, OPPOSITE[command])
-        result = lab.run_command(
-            "h0", "strace", "--output=/dev/null", f"--trace={system_call}",
-            f"--inject={system_call}:signal=KILL:when={number}", *build_command(lab, command),
-            check=False)
+        # gRPC makes a varying number of sendmsg calls, so a run can end before the last steps.
+        for occurrence in range(number, max(number - 5, 0), -1):
+            change_owner(lab, OPPOSITE[command])
+            result = lab.run_command(
+                "h0", "strace", "--output=/dev/null", f"--trace={system_call}",
+                f"--inject={system_call}:signal=KILL:when={occurrence}",
+                *build_command(lab, command), check=False)
+            if result.returncode != 0:
+                break
         assert result.returncode == -signal.SIGKILL, (system_call, number, result.stderr)
         change_owner(lab, recovery)
         assert read_host_state(lab) == STATE_AFTER[recovery], (system_call, number)

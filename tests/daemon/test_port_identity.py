@@ -194,9 +194,14 @@ def test_service_manager_keeps_a_moved_device_for_an_unprivileged_restart(fleet)
 
 
 def wait_for_stored_descriptor(host):
-    """Returns once the device keeper has been told too."""
+    """Returns once the device keeper has it too. The keeper serves its requests in order."""
     assert "FDSTORE=1" in host.process.receive_notification()
     host.get_status()
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as keeper:
+        keeper.settimeout(TIMEOUT)
+        keeper.connect(str(host.runtime_directory / "devices.sock"))
+        keeper.send(b"!")
+        assert keeper.recv(16) == b"!"
 
 
 @pytest.mark.parametrize("is_record_lost", [False, True])
