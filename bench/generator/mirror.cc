@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "bench/generator/addressing.h"
-#include "protocol/path_mtu.h"
+#include "protocol/transport/path_mtu.h"
 #include "wire/frame_digest.h"
 #include "wire/headers.h"
 

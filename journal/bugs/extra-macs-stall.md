@@ -7,10 +7,10 @@ more VM of it on host h1, while another tenant sends 2,000 frames/s from h1 to h
 
 **Observed:** h1 forwards nothing for a time that grows with the square of the addresses in its tables.
 
-**Cause:** `src/datapath/address_owners.h:24`. `AddressOwners::get_or_create` runs `std::erase_if` over the whole map
+**Cause:** `src/datapath/membership/address_owners.h:24`. `AddressOwners::get_or_create` runs `std::erase_if` over the whole map
 for each new address. `ExtraAddresses::set_vm` calls it inside `Engine::apply_tables`, on the forwarding thread
 (`src/daemon/data_plane.cc:126`) and under a mutex that all workers share. The new process of a handover does the same at
-`src/daemon/handover_target.cc:96`, and misses the fixed `kPrepareTimeout` (`src/daemon/handover_source.cc:23`).
+`src/daemon/handover/handover_target.cc:96`, and misses the fixed `kPrepareTimeout` (`src/daemon/handover/handover_source.cc:23`).
 
 **Fix:** `AddressOwners` sweeps only when it has doubled, and a VM whose list is unchanged is skipped. The handover succeeds.
 

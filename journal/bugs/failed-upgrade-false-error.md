@@ -7,7 +7,7 @@ Status: fixed. Severity 2. Found by an independent model tester of the fixes for
 **Expected:** The host is as before the command. **Observed:** Frames flow both ways through 0.2.0's classifier, but the host's error is "no classifier gives overlayd the frames of its 1 adopted VMs".
 `overlayctl status` lists it as blocking `expanded` (2 of 2 runs had the error). A successful `take-over` clears it.
 
-**Cause:** `AdoptedPorts::open_classifier` (src/daemon/adopted_ports.cc) sets `has_previous_classifier_` to false when it finds the new classifier. `undo_preparation` removes that classifier,
+**Cause:** `AdoptedPorts::open_classifier` (src/daemon/adopted/adopted_ports.cc) sets `has_previous_classifier_` to false when it finds the new classifier. `undo_preparation` removes that classifier,
 and `update_ports` resets `classifier_` without computing the flag again.
 
 **Fix:** overlayd looks for the classifier of 0.2.0 also while the new one exists.

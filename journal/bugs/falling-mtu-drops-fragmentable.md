@@ -7,7 +7,7 @@ Status: fixed. Severity 2. Found by an independent model tester of the core.
 **Observed:** 8 of 800 packets lost in 2 of 2 runs. The guest gets nothing, and its host counts `too_big_late` 8, which is only a host event.
 If the host had itself fragmented for the earlier MTU, the receiver gets the short last fragments without the first ones (seen in 6 fault runs).
 
-**Cause:** `LargeFrames::get_loss_handler` (src/datapath/large_frames.cc) turns every lost large frame into a signal, and `build_too_big_reply`
+**Cause:** `LargeFrames::get_loss_handler` (src/datapath/transport/large_frames.cc) turns every lost large frame into a signal, and `build_too_big_reply`
 makes no ICMP without DF. Only `Peer::handle_oversize_frame` fragments. Sending a copy late would reorder it behind smaller frames of its flow, so
 a full fix needs such a flow to wait for the receipt, or to be fragmented to 1,200 bytes. ICMP in spite of the missing DF would at least tell the guest.
 

@@ -7,7 +7,7 @@ Status: fixed. Severity 1. Found by an independent model tester of resource exha
 **Observed:** in 3 of 3 runs every frame from h2 to h1 was lost for as long as the filter lasted (3,616 to 3,622). `overlayctl status` reports "1 pair that fell
 back to VXLAN", and no error of h1.
 
-**Cause:** a lane leaves a dead path only after the receiver has fenced it. `InboundPaths::fence_paths` (`src/protocol/inbound_paths.cc:218`) sets no fence when
+**Cause:** a lane leaves a dead path only after the receiver has fenced it. `InboundPaths::fence_paths` (`src/protocol/transport/inbound_paths.cc:218`) sets no fence when
 `write_entry` cannot write (line 287). By the code, a single dead source port has the same result.
 
 **Fix:** A change of the record always takes effect in memory. If it cannot be written, `RecordFile` empties the file, which needs no space,

@@ -8,7 +8,7 @@ Status: fixed. Severity 1. Found by an independent model tester of resource exha
 `overlayctl status` lists no problem or failing pair, and h1's `error` is empty.
 
 **Cause:** a rebooted sender holds its frames until the receiver has fenced its earlier epoch. `InboundPaths::fence_earlier_epochs`
-(`src/protocol/inbound_paths.cc:214`) refuses when `write_entry` cannot write (line 287), even long after any earlier frame has expired. Leases are still
+(`src/protocol/transport/inbound_paths.cc:214`) refuses when `write_entry` cannot write (line 287), even long after any earlier frame has expired. Leases are still
 granted, so the pair counts as reachable.
 
 **Fix:** The same as for [full-run-blocks-fallback](full-run-blocks-fallback.md): no change of the record fails, and no process trusts a file that lacks one.

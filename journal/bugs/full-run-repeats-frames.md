@@ -7,7 +7,7 @@ freed. Six seconds later, with everything healthy, h1's `overlayd` is restarted 
 
 **Observed:** in 3 of 3 runs, 843 to 848 of about 7,700 frames were delivered a second time, up to 3 s late.
 
-**Cause:** `InboundPaths::lift_fences` (`src/protocol/inbound_paths.cc:221-226`) clears the fence in memory before it writes, its callers ignore the result, and the
+**Cause:** `InboundPaths::lift_fences` (`src/protocol/transport/inbound_paths.cc:221-226`) clears the fence in memory before it writes, its callers ignore the result, and the
 write is never retried. The record keeps the fence, and the next process loads it (line 46) although the file is flagged incomplete:
 `RecordFile::load_entries` discards only two kinds of entry then. That process reports the old `fenced_at` as the path's last delivery, so
 the sender repeats all its copies.

@@ -8,7 +8,7 @@ Status: fixed. Severity 2. Found by an independent model tester of the operator'
 **Control** (20 frames a second): paused, 2 of 2. One frame in 5 s also pauses it.
 
 **Cause:** the host drops its unreachable flag once the held frame has timed out, without any answer from the peer, and `HealthMonitor::update_health`
-(src/controller/health_monitor.cc) resets `unreachable_duration_` whenever the count is 0.
+(src/controller/rollout/health_monitor.cc) resets `unreachable_duration_` whenever the count is 0.
 
 **Fix:** the controller keeps each pair's outage until the sender reports frames that it could send, either host is absent, or a new wave or a
 `resume` begins. A pair counts once it is reported as unreachable 10 s after its first report. This also covers hosts of 0.3.0.

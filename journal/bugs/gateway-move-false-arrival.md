@@ -12,7 +12,7 @@ h1 deletes the running guest's TAP device, and every later frame from and to the
 **Cause:** The host's kernel sends multicast (IGMP, MLD, neighbor discovery) from the new bridge's own MAC when it comes up.
 A gateway may send from any unlisted address, so `check_source` accepts those frames, and `Pipeline::forward_frames`
 (src/datapath/pipeline.cc:207) takes any valid frame as the guest's first (`MovingPort::on_guest_seen`,
-src/datapath/moving_port.cc:34).
+src/datapath/migration/moving_port.cc:34).
 
 **Fix:** Multicast from an unlisted address is no arrival, unless it is ARP, RARP or a neighbor solicitation for another node. It waits on the
 armed port's routes, so a guest's frame of that kind is delayed and not lost. The same test applies to adopted ports and unordered moves.

@@ -7,7 +7,7 @@ Status: fixed. Severity 2. Found by an independent model tester of the operator'
 **Observed** (3 of 3 runs): exit 0, "relocated 1 VM", although the controller then refuses the same setting for another VM because of h3.
 docs/inventory.md says that such a host drops those addresses' frames; the script checks only the exit status.
 
-**Cause:** `check_new_settings` (src/controller/move_admission.cc) uses `has_moved` only for limits.
+**Cause:** `check_new_settings` (src/controller/migration/move_admission.cc) uses `has_moved` only for limits.
 
 **Fix:** The check also covers a move of a VM that has `extra_macs` or is a gateway.
 

@@ -12,7 +12,7 @@ With `--lagging-receiver`, the receiver's host is cut off from the controller wh
 
 **Cause:** The two hosts apply a revision at different times. In between, the receiver does not list the source MAC, so
 `Pipeline::receive_frame` (src/datapath/pipeline.cc:542) calls `find_sender`, and `ExtraAddresses::get_candidates`
-(src/datapath/extra_addresses.cc:54) attributes every unlisted address from the gateway's host to the gateway.
+(src/datapath/membership/extra_addresses.cc:54) attributes every unlisted address from the gateway's host to the gateway.
 `Pipeline::deliver` (pipeline.cc:360) then judges a frame without a tag option by the gateway's tags. That is
 every VXLAN frame, and every Geneve frame of a VM without tags. The runs above were at `legacy`. At `switched` with a lagging
 receiver, 40,003 of 40,003 frames of an untagged VM arrived, and 0 of a tagged one (1 run each).

@@ -12,7 +12,7 @@ Under systemd the unit also restarts in a loop for as long as the root process l
 With `metrics_address`, the same command exits 1 with the misleading "cannot listen on metrics_address".
 
 **Cause:** `AdminServer::accept_clients` (src/daemon/admin_server.cc) admits root, and `HandoverSource::find_refusal`
-(src/daemon/handover_source.cc) does not compare the new process's user with its own.
+(src/daemon/handover/handover_source.cc) does not compare the new process's user with its own.
 
 **Fix:** `overlayd` refuses to start or take over as root if another user owns its state or runtime directory, before it creates anything.
 `overlayd gate`, which the manual tells root to run, creates its files as that user.

@@ -9,8 +9,8 @@ tenant sends up to 10,000 frames/s from a TAP port to h2.
 had already paused forwarding and was aborted ("it did not commit within 1000 ms"). With the default 16 MiB and 25,000 frames/s for each guest, the pause was
 514 and 565 ms, with no loss at this rate; a TAP queue has 8,192 entries. With one worker it was 87 ms. The eight workers shared three CPUs.
 
-**Cause:** only the queues for guests are copied before the freeze (`QueueCopier`). The hold pools are serialized inside it (`src/daemon/handover_source.cc:253`), and
-imported for one worker after the other (`src/daemon/handover_target.cc:135`). `handle_prepare` knows the state's size, and never refuses for it.
+**Cause:** only the queues for guests are copied before the freeze (`QueueCopier`). The hold pools are serialized inside it (`src/daemon/handover/handover_source.cc:253`), and
+imported for one worker after the other (`src/daemon/handover/handover_target.cc:135`). `handle_prepare` knows the state's size, and never refuses for it.
 
 **Fix:** each worker passes a large state in its own memfd, and the new process imports them in parallel. While a worker holds over 24 MiB, the handover is refused
 before its pause, and retried for 12 s. The script's handover is now refused, and the other tenant loses nothing.

@@ -7,7 +7,7 @@ Status: fixed. Severity 3. Found by an independent model tester of the operator'
 **Observed:** "no answer in time", and the host is still absent after 90 s (215 s in longer runs), with a healthy and reachable controller. A host with an empty disk does not
 become live. 8 of 8 runs. **Control** (the server answers NXDOMAIN): it rejoins at once.
 
-**Cause:** `ControllerClient::create_channel` (src/daemon/controller_client.cc) uses `dns:///`, whose resolver, c-ares, waits for DNS although
+**Cause:** `ControllerClient::create_channel` (src/daemon/membership/controller_client.cc) uses `dns:///`, whose resolver, c-ares, waits for DNS although
 the hosts file has an IPv4 address, presumably for AAAA. Each attempt makes a new channel, so no address is remembered, and the link timeout cancels the lookup.
 
 **Fix:** c-ares returns the hosts file's address when its query times out. `overlayd` and `overlayctl` alternate a short query timeout with none,

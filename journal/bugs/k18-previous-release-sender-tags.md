@@ -6,13 +6,13 @@ Status: fixed, except for [one case](kernel-vm-passes-as-gateway.md). Severity 1
 
 **Observed:** All 199 to 200 from the shared address and all 200 from the new VM arrive, in 3 of 3 runs.
 
-**Cause:** 0.3.0 and a kernel send no alias, so the receiver guesses the VM (src/datapath/extra_addresses.cc).
+**Cause:** 0.3.0 and a kernel send no alias, so the receiver guesses the VM (src/datapath/membership/extra_addresses.cc).
 
 **Fix of the shared address:** A frame with neither an alias nor a tag option passes only if the rules allow every VM of its host that may use
 its address. In Geneve without `omit_tags_to_fit`, such a frame is from a VM without tags, and is judged so.
 
 **Fix of the new VM:** An earlier entry argued that the receiver gets the same packets from the gateway and from a VM that it lacks. It overlooked
-that the receiver can ask. It now holds the first frames of each unlisted address (src/datapath/gateway_sources.h) until
+that the receiver can ask. It now holds the first frames of each unlisted address (src/datapath/membership/gateway_sources.h) until
 - its witnesses confirm that it has missed no change, which also covers a kernel sender and a new VM's further addresses, and
 - a managed sender answers a move's location request with "no such VM". 0.3.0 answers that from its tables, so there is no race with the witnesses' updates.
 

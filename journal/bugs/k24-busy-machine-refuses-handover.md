@@ -6,7 +6,7 @@ Status: fixed. Severity 3. Found by an independent model tester of resource exha
 
 **Observed:** "It was not ready to freeze within 2000 ms". In 2 of 3 runs it exits 4 after the retries, and in 1 the old process kills it as hung.
 
-**Cause (from the documents and journal, not traced anew):** `kPrepareTimeout` (src/daemon/handover_source.cc) does not grow between attempts, as the freeze timeout does.
+**Cause (from the documents and journal, not traced anew):** `kPrepareTimeout` (src/daemon/handover/handover_source.cc) does not grow between attempts, as the freeze timeout does.
 
 **Fix:** at the timeout, the old process looks at the new one's threads. While one is runnable, the timeout begins again, for up to 60 s.
 The script's handover then took 20 s.

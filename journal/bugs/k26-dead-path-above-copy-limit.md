@@ -6,7 +6,7 @@ Status: fixed. Severity 2. Found by an independent model tester of the core.
 
 **Observed:** 7,945 and 8,835 frames are lost to the black hole, in 2 of 2 runs. The lab also calls both runs void, because its generator stalls for 11 s just after the loss (see leads/new-k1.md). The script counts only the frames that the rule dropped, before that stall.
 
-**Cause:** Above that rate a worker kept no copies for peers whose lanes are spread (src/datapath/sent_frames.h).
+**Cause:** Above that rate a worker kept no copies for peers whose lanes are spread (src/datapath/transport/sent_frames.h).
 
 **Fix:** a worker copies at every rate.
 

@@ -8,7 +8,7 @@ Status: fixed. Severity 1. Found by an independent model tester of ports and upl
 
 **Cause (from the documents and journal, not traced anew):** `setns` fails with EPERM, and nothing else holds the descriptor (journal/bugs/moved-tap-restart.md).
 
-**Fix:** An `overlayd` without `CAP_SYS_ADMIN` also gives each moved descriptor to a small process that outlasts it (src/daemon/device_keeper.h).
+**Fix:** An `overlayd` without `CAP_SYS_ADMIN` also gives each moved descriptor to a small process that outlasts it (src/daemon/handover/device_keeper.h).
 Under systemd that is a socket-activated unit of its own, so the kill at a stop does not reach it.
 
 A descriptor from there or from systemd now identifies its device without the runtime record, and stays until its VM appears in the tables.

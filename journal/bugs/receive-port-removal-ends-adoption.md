@@ -10,7 +10,7 @@ frames that the new tag denies reach a local VM; and
 `vm add --wait` exits 0, but the new VM receives 0 frames. The host reports no error. 3 of 3 runs. **Control** (the setting stays): 0 denied
 frames, and the new VM works, 2 of 2.
 
-**Cause:** `AdoptedPorts::open_classifier` (src/daemon/adopted_ports.cc) looks for the classifier and ignores the adoption record if the
+**Cause:** `AdoptedPorts::open_classifier` (src/daemon/adopted/adopted_ports.cc) looks for the classifier and ignores the adoption record if the
 port is 4789, even in a build that opens no VXLAN port.
 A fix for adoption/adopted-vm-without-classifier that keeps this condition does not cover it. With `overlayd` the same edit is refused only because UDP 4789 is in use.
 

@@ -8,8 +8,8 @@ Status: fixed. Severity 2. Found by an independent model tester of the operator'
 so the old host cannot be released and upgrade step 5 never passes. The VM's next move is refused. The handover of h2 to 0.3.0 exits 4,
 because a VM is moving. 3 of 3 runs. **Control** (h2 restarts as 0.3.0): the move finishes at once.
 
-**Cause:** the move was armed as ordered. `advance_move` (src/protocol/move_steps.cc) then waits for `MOVE_PROGRESS_RETIRED`, but 0.2.0
-reports only arrivals (`HostSessions::get_move_progress`). Capabilities are checked only when a move starts (src/controller/move_admission.cc).
+**Cause:** the move was armed as ordered. `advance_move` (src/protocol/migration/move_steps.cc) then waits for `MOVE_PROGRESS_RETIRED`, but 0.2.0
+reports only arrivals (`HostSessions::get_move_progress`). Capabilities are checked only when a move starts (src/controller/migration/move_admission.cc).
 
 **Fix:** If the new host runs 0.2.0 after the arrival, the move finishes once every host of the network has saved it.
 

@@ -8,7 +8,7 @@ ever sends from it, once a second. Either VM migrates, as when an operator separ
 **Observed,** at 1,000 frames/s, from the migration until the master next sends from the address:
 
 **Cause.** A receiving host cannot tell which of two VMs on one host sent a frame. `ExtraAddresses::find_sender`
-(`src/datapath/extra_addresses.cc:66`) guesses the first one, and `src/datapath/pipeline.cc:571` records the guess as the owner.
+(`src/datapath/membership/extra_addresses.cc:66`) guesses the first one, and `src/datapath/pipeline.cc:571` records the guess as the owner.
 That is harmless while both are on one host, because that host corrects it. After a move, every other host follows the wrong VM.
 K18 is the same guess, but names only the tag rules; K5 needs a timeout.
 

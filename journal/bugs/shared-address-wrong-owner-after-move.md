@@ -9,7 +9,7 @@ second. The other is migrated.
 master were dropped as `drop_late_after_move` (3 of 3 runs). If the master moves instead, its frames are lost until it next sends
 from the address.
 
-**Cause:** `ExtraAddresses::find_sender` (src/datapath/extra_addresses.cc:66) attributes the frames to the first lister that may send
+**Cause:** `ExtraAddresses::find_sender` (src/datapath/membership/extra_addresses.cc:66) attributes the frames to the first lister that may send
 from the host, and pipeline.cc:571 makes it the owner. Frames for the address then follow the backup. Frames from the master are
 checked against the backup's grant (pipeline.cc:501), whose lanes belong to its new host.
 

@@ -9,7 +9,7 @@ kernel VXLAN device, as Docker, a CNI or a leftover device of the old setup woul
 further. All VMs of the host stay down. The conflict is invisible until the reboot. 3 of 3 runs.
 
 **Cause:** Without a runtime record, the start gate counts VXLAN as a leaving format, and `StartCheckRunner`
-(src/daemon/start_check_runner.cc:25) opens its port to ask the lease holders. `Daemon::begin_start_check()`
+(src/daemon/membership/start_check_runner.cc:25) opens its port to ask the lease holders. `Daemon::begin_start_check()`
 (src/daemon/daemon.cc) lets the exception end the process. `kOpenFormats` is never recorded, so each start meets the whole gate again.
 
 **Fix:** If the start check cannot open the port of a format that the build lacks, it runs without that format, and the host waits for the gate's timer.

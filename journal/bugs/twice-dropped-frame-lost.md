@@ -4,7 +4,7 @@ Status: open. Severity 2. Found by an independent model tester of paths.
 
 **How it shows:** 13 of 79,000 frames were lost at 1% random loss. The script drops one frame and its retransmission, and 99 of 100 arrive.
 
-**Cause:** the receiver skips a frame that is still missing after the sender's answer, unless its own uplink has just overflowed (src/datapath/repair_receiver.cc).
+**Cause:** the receiver skips a frame that is still missing after the sender's answer, unless its own uplink has just overflowed (src/datapath/transport/repair_receiver.cc).
 
 **Not tried:** requesting it again until the gap's timeout. Each attempt delays the path's later frames by another round trip.
 

@@ -1,7 +1,6 @@
-add_library(overlay_adopt STATIC
-  adoption.cc agent.cc boot_gate.cc daemon_client.cc delivery_check.cc fdb_monitor.cc fdb_sync.cc
-  host_sync.cc host_view.cc import.cc libvirt_hook.cc owner_change.cc path_spread.cc preconditions.cc
-  state_directory.cc underlay_check.cc uplink_check.cc vxlan_settings.cc)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "/(commands|main)[.]cc$")
+add_library(overlay_adopt STATIC ${sources})
 target_link_libraries(overlay_adopt PUBLIC
   overlay_admin overlay_bridge overlay_controller_client overlay_host_state overlay_inventory pugixml)
 

@@ -7,8 +7,8 @@
 
 #include "adopt/fdb_monitor.h"
 #include "adopt/host_sync.h"
-#include "daemon/controller_client.h"
-#include "daemon/table_set.h"
+#include "daemon/membership/controller_client.h"
+#include "daemon/membership/table_set.h"
 
 namespace overlay::adopt {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/owner_drain.h"
+#include "protocol/adopted/owner_drain.h"
 
 namespace overlay::adopt {
 

@@ -116,8 +116,8 @@ void add_clsact_qdisc_without_loss(Netlink& netlink, Steering& steering, PacketH
     steering.attach_device(hold.get_ifindex(), {.role = kRoleHoldQueue,
                                                 .tunnel_ifindex = static_cast<uint32_t>(ifindex)});
     const io::NetlinkSocket rule_owner = divert_packets(*link, target_ifindex);
-    const absl::Cleanup release = [&] { hold.open_gate(kHostGateIndex); };
-    hold.close_gate(kHostGateIndex);
+    const absl::Cleanup release = [&] { hold.open_gate(kHostHoldIndex); };
+    hold.close_gate(kHostHoldIndex);
     wait_for_empty_qdisc(*link);
     add_clsact_qdisc(ifindex);
   } catch (const std::runtime_error& error) {

@@ -69,7 +69,7 @@ class GuestDirectory::Port final : public datapath::BridgePort {
   bool is_ready() override {
     const auto snapshot = directory_.get_snapshot();
     SteeringSlot* slot = snapshot->find_slot(vm_);
-    const GuestLocation location = slot != nullptr ? load_shared(slot->location) : kAway;
+    const GuestLocation location = slot != nullptr ? load_shared(slot->location) : kRemote;
     if (location == kArrived) {
       snapshot->notify_once();
     }
@@ -79,9 +79,8 @@ class GuestDirectory::Port final : public datapath::BridgePort {
   bool has_arrived() override {
     const auto snapshot = directory_.get_snapshot();
     SteeringSlot* slot = snapshot->find_slot(vm_);
-    const GuestLocation location = slot != nullptr ? load_shared(slot->location) : kAway;
-    return location == kArrived ||
-           (location == kResident && load_shared(slot->first_generation) != 0);
+    const GuestLocation location = slot != nullptr ? load_shared(slot->location) : kRemote;
+    return location == kArrived || (location == kLocal && load_shared(slot->first_generation) != 0);
   }
 
   std::vector<uint8_t> make_shared_copy(wire::Bytes frame,
@@ -117,7 +116,7 @@ class GuestDirectory::Port final : public datapath::BridgePort {
   void leave_bridge() override {
     const auto snapshot = directory_.get_snapshot();
     SteeringSlot* slot = snapshot->find_slot(vm_);
-    if (slot != nullptr && load_shared(slot->location) == kResident) {
+    if (slot != nullptr && load_shared(slot->location) == kLocal) {
       end_residency(*snapshot->state, *slot, kArriving);
       snapshot->on_location_changed();
     }
@@ -225,7 +224,7 @@ class GuestDirectory::Port final : public datapath::BridgePort {
   static bool diverts_later_guests(SteeringSlot& slot) {
     const GuestLocation location = load_shared(slot.location);
     return location == kArrived ||
-           (location == kResident && !is_bridged(slot, slot, load_shared(slot.diversion)));
+           (location == kLocal && !is_bridged(slot, slot, load_shared(slot.diversion)));
   }
 
   std::vector<wire::MacAddress> list_diverted_destinations(const Snapshot& snapshot,
@@ -235,7 +234,7 @@ class GuestDirectory::Port final : public datapath::BridgePort {
       if (location == kArrived) {
         snapshot.notify_once();
       }
-      return location == kArrived || location == kResident;
+      return location == kArrived || location == kLocal;
     };
     std::vector<wire::MacAddress> macs;
     for (auto entry = snapshot.slots_by_vm.lower_bound({vm_.vni, 0});

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "bridge/steering.h"
-#include "datapath/bridge_port.h"
+#include "datapath/adopted/bridge_port.h"
 #include "datapath/vm_key.h"
 
 namespace overlay::bridge {

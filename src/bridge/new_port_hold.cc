@@ -54,9 +54,9 @@ void NewPortHold::prepare_slots() {
     const SteeringSlot& slot = steering_.get_slots()[index];
     uint64_t& gate = gates_->gates[index];
     if (slot.ifindex == 0) {
-      store_shared(gate, kGateClosed);
+      store_shared(gate, kHoldActive);
     } else if (is_new_owner) {
-      store_shared(gate, slot.mac == 0 ? load_shared(gate) & kGateClosed : 0);
+      store_shared(gate, slot.mac == 0 ? load_shared(gate) & kHoldActive : 0);
     }
   }
   if (is_new_owner) {
@@ -118,7 +118,7 @@ void NewPortHold::release_frames() {
     if (ifindex == 0) {
       continue;
     }
-    if ((load_shared(gates_->gates[index]) & kGateClosed) == 0) {
+    if ((load_shared(gates_->gates[index]) & kHoldActive) == 0) {
       // Later frames have overtaken these.
       drop_backlog(ifindex);
     } else if (slot.mac != 0) {
@@ -155,7 +155,7 @@ void NewPortHold::release_port(uint32_t slot_index, int ifindex) {
     }
     uint64_t value = gate;
     read_frames();
-    if (is_last_round || (backlog.frames.empty() && value < kGateBacklogIncrement &&
+    if (is_last_round || (backlog.frames.empty() && value < kHoldBacklogIncrement &&
                           gate.compare_exchange_strong(value, 0))) {
       break;
     }

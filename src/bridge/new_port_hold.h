@@ -52,7 +52,7 @@ class NewPortHold {
   void count_drops(size_t frame_count);
 
   Steering& steering_;
-  std::shared_ptr<NewPortGates> gates_;
+  std::shared_ptr<NewPortHolds> gates_;
   HoldDevice device_;
   std::vector<uint8_t> buffer_;
   /// By the port's ifindex.

@@ -144,7 +144,7 @@ void OwnerChange::change_owner() {
     throw std::runtime_error("another command has changed the classifier meanwhile");
   }
   closed_at_ = Clock::now();
-  hold_.close_gate(kHostGateIndex);
+  hold_.close_gate(kHostHoldIndex);
   if (is_hand_back()) {
     hold_.close_gate(destinations_.get_index(kAllPeers));
     for (const auto& [address, peer] : peers_) {
@@ -173,9 +173,9 @@ bool OwnerChange::advance_received_packets(Time now) {
     return false;
   }
   if (now > changed_at_ + kFlushTimeout) {
-    hold_.open_gate(kHostGateIndex);
+    hold_.open_gate(kHostHoldIndex);
   }
-  return hold_.release_packets(kHostGateIndex, [](Time) { return true; });
+  return hold_.release_packets(kHostHoldIndex, [](Time) { return true; });
 }
 
 void OwnerChange::advance_drain(wire::Ipv4Address address, Peer& peer, Time now) {

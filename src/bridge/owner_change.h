@@ -1,6 +1,7 @@
 // Moves the host's tenant traffic between the kernel and overlayd without loss or reordering. The
 // owner changes in one store. The new owner's frames for each peer then wait until the old owner's
-// paths to that peer are drained (protocol/owner_drain.h), so a slow peer delays no other's frames:
+// paths to that peer are drained (protocol/adopted/owner_drain.h), so a slow peer delays no other's
+// frames:
 //
 //                 The new owner's frames wait in   The old owner has sent its last frame
 //   take-over     the workers' backlogs            at the change
@@ -14,9 +15,9 @@
 #include <thread>
 
 #include "bridge/packet_hold.h"
-#include "datapath/release_schedule.h"
+#include "datapath/adopted/release_schedule.h"
 #include "io/probe/echo_prober.h"
-#include "protocol/owner_drain.h"
+#include "protocol/adopted/owner_drain.h"
 
 namespace overlay::bridge {
 

@@ -20,7 +20,7 @@ inline constexpr uint32_t kDestinationCount = 16384;
 /// The destination of the frames in a network that destination_map lacks.
 inline constexpr uint32_t kUnknownDestination = 0;
 /// In a held packet's tag, the same index stands for SteeringState::gate.
-inline constexpr uint32_t kHostGateIndex = 0;
+inline constexpr uint32_t kHostHoldIndex = 0;
 
 /// Stands for a multicast group of the underlay, whose packets wait for every peer.
 inline constexpr wire::Ipv4Address kAllPeers = 0xffffffff;

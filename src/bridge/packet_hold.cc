@@ -45,12 +45,12 @@ PacketHold::~PacketHold() {
 }
 
 uint64_t& PacketHold::get_gate(uint32_t gate_index) const {
-  return gate_index == kHostGateIndex ? state_.gate : destinations_.get_gate(gate_index);
+  return gate_index == kHostHoldIndex ? state_.gate : destinations_.get_gate(gate_index);
 }
 
 void PacketHold::close_gate(uint32_t gate_index) {
   queues_[gate_index];
-  std::atomic_ref(get_gate(gate_index)).fetch_or(kGateClosed);
+  std::atomic_ref(get_gate(gate_index)).fetch_or(kHoldActive);
 }
 
 void PacketHold::remove_oldest_packet(Queue& queue) {
@@ -93,7 +93,7 @@ uint64_t PacketHold::wait_for_backlog(uint32_t gate_index, uint64_t max_count) {
   bool& has_lost_count = queues_.at(gate_index).has_lost_count;
   for (const auto deadline = Clock::now() + kBacklogTimeout;; std::this_thread::yield()) {
     const uint64_t value = std::atomic_ref(get_gate(gate_index)).load();
-    if (has_lost_count || value / kGateBacklogIncrement <= max_count) {
+    if (has_lost_count || value / kHoldBacklogIncrement <= max_count) {
       return value;
     }
     if (Clock::now() > deadline) {
@@ -136,7 +136,7 @@ void PacketHold::open_gate(uint32_t gate_index) {
   const auto deadline = Clock::now() + kOpenTimeout;
   while (!release_packets(gate_index, [](protocol::Time) { return true; })) {
     if (Clock::now() > deadline) {
-      std::atomic_ref(get_gate(gate_index)).fetch_and(~kGateClosed);
+      std::atomic_ref(get_gate(gate_index)).fetch_and(~kHoldActive);
       for (Queue& queue = queues_.at(gate_index); !queue.packets.empty(); ++dropped_count_) {
         remove_oldest_packet(queue);
       }

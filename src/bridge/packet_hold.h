@@ -10,7 +10,7 @@
 
 namespace overlay::bridge {
 
-/// A gate is kHostGateIndex, or the index of a peer in `destinations`. If the process ends, every
+/// A gate is kHostHoldIndex, or the index of a peer in `destinations`. If the process ends, every
 /// gate passes packets.
 class PacketHold {
  public:

@@ -593,12 +593,12 @@ bool PortBinder::has_sent_early(SteeringSlot& slot, uint64_t mac) {
 void PortBinder::clear_identity(SteeringSlot& slot) {
   if (slot.mac != 0) {
     // A frame from before a departure must not count as the guest's next arrival.
-    if (load_shared(slot.location) != kResident) {
+    if (load_shared(slot.location) != kLocal) {
       store_shared(slot.claimed_mac, 0);
     }
     mark_claim_stale(slot, slot.mac);
     previous_macs_[&slot] = slot.mac;
-    set_location(slot, {slot.mac}, {.location = kAway});
+    set_location(slot, {slot.mac}, {.location = kRemote});
     store_shared(slot.mac, 0);
     store_shared(slot.relay_ifindex, 0);
     store_shared(slot.is_confirmed, 0);
@@ -669,8 +669,8 @@ void PortBinder::set_location(SteeringSlot& slot, const std::vector<uint64_t>& e
   SteeringState& state = steering_.get_state();
   // During a move, the guest's frames and the workers know its location before the tables do.
   const GuestLocation observed = load_shared(slot.location);
-  const GuestLocation location = vm.is_armed && observed != kAway ? observed : vm.location;
-  if (location == kArrived || location == kResident) {
+  const GuestLocation location = vm.is_armed && observed != kRemote ? observed : vm.location;
+  if (location == kArrived || location == kLocal) {
     if (steering_.get_owner() == kOwnerDaemon &&
         (static_macs_[&slot] != exclusive_macs || !written_slots_.contains(&slot))) {
       for (const uint64_t mac : exclusive_macs) {
@@ -683,7 +683,7 @@ void PortBinder::set_location(SteeringSlot& slot, const std::vector<uint64_t>& e
       remove_learned_entries(slot.tunnel_ifindex, vm, exclusive_macs.size());
       on_arrival_(static_cast<int>(slot.ifindex));
     }
-    if (observed != kResident) {
+    if (observed != kLocal) {
       begin_residency(state, slot);
     }
     return;

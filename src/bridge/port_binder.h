@@ -23,7 +23,7 @@ struct AdoptedVm {
   /// The current name of the TAP device that overlayd has open for the VM. Empty selects
   /// get_relay_name().
   std::string relay_name;
-  GuestLocation location = kResident;
+  GuestLocation location = kLocal;
   /// A move from or to this host is armed.
   bool is_armed = false;
   std::vector<uint32_t> tags;

@@ -31,10 +31,10 @@ bool PortQueues::set_queue_length(int port_ifindex, int ifindex, uint32_t packet
       device_.get_ifindex(),
       {.role = kRolePortHold, .tunnel_ifindex = static_cast<uint32_t>(port_ifindex)});
   // A process that died in a change has left the gate closed.
-  std::atomic_ref(hold_->gate) &= ~kGateClosed;
+  std::atomic_ref(hold_->gate) &= ~kHoldActive;
   store_shared(hold_->port_ifindex, port_ifindex);
   steering_.set_hold_device(kPortHoldDevice, device_.get_ifindex());
-  std::atomic_ref(hold_->gate) |= kGateClosed;
+  std::atomic_ref(hold_->gate) |= kHoldActive;
   const absl::Cleanup release = [this] { release_frames(); };
   std::this_thread::sleep_for(kClassifierExitDelay);
   if ((port_ifindex != ifindex && !wait_for_shaper(port_ifindex)) || !wait_for_shaper(ifindex)) {
@@ -60,7 +60,7 @@ void PortQueues::release_frames() {
   uint64_t released_count = 0;
   for (auto deadline = Clock::now() + kReleaseTimeout;;) {
     if (Clock::now() > deadline) {
-      gate &= ~kGateClosed;
+      gate &= ~kHoldActive;
     }
     uint64_t gate_value = gate;
     if (const std::span<uint8_t> packet = device_.read_packet(buffer); !packet.empty()) {
@@ -68,7 +68,7 @@ void PortQueues::release_frames() {
       if (++released_count <= HoldDevice::kQueuePackets) {
         deadline = Clock::now() + kReleaseTimeout;
       }
-    } else if (gate_value < kGateBacklogIncrement && gate.compare_exchange_strong(gate_value, 0)) {
+    } else if (gate_value < kHoldBacklogIncrement && gate.compare_exchange_strong(gate_value, 0)) {
       // No frame was on its way to the device when that was found empty, and none has come since.
       return;
     }

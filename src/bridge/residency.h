@@ -19,7 +19,7 @@ void store_shared(Value& value, std::type_identity_t<Value> new_value) {
 
 /// Any thread may call these two.
 void begin_residency(SteeringState& state, SteeringSlot& slot);
-/// Does nothing unless the guest is a resident. `location` is kAway or kArriving.
+/// Does nothing unless the guest is a resident. `location` is kRemote or kArriving.
 void end_residency(SteeringState& state, SteeringSlot& slot, GuestLocation location);
 
 }  // namespace overlay::bridge

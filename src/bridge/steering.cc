@@ -92,7 +92,7 @@ Steering Steering::install_classifier(Netlink& netlink, const Settings& settings
   steering.state_->host_address = settings.host_address;
   steering.state_->receive_port = settings.receive_port;
   steering.state_->owner = settings.owner;
-  // overlayd outlives a hand-back, so the epochs must not repeat those of the last classifier.
+  // overlayd outlives a hand-back, so the phases must not repeat those of the last classifier.
   steering.state_->peer_change_count = static_cast<uint32_t>(
       std::chrono::steady_clock::now().time_since_epoch() / std::chrono::milliseconds(1));
   steering.restore_segmenter(netlink, netlink.list_links());
@@ -222,12 +222,12 @@ void Steering::detach_device(int ifindex) {
 
 std::shared_ptr<PortHold> Steering::map_port_hold() const {
   return std::static_pointer_cast<PortHold>(
-      map_array(egress_program_.get(), "port_gate_map", sizeof(PortHold)));
+      map_array(egress_program_.get(), "port_hold_map", sizeof(PortHold)));
 }
 
-std::shared_ptr<NewPortGates> Steering::map_new_port_gates() const {
-  return std::static_pointer_cast<NewPortGates>(
-      map_array(egress_program_.get(), "new_port_map", sizeof(NewPortGates)));
+std::shared_ptr<NewPortHolds> Steering::map_new_port_gates() const {
+  return std::static_pointer_cast<NewPortHolds>(
+      map_array(egress_program_.get(), "new_port_map", sizeof(NewPortHolds)));
 }
 
 int Steering::get_hold_device(HoldDeviceIndex index) const {

@@ -74,7 +74,7 @@ class Steering {
   /// Returns the port that has last sent from `mac` while it was unattached, or 0, and forgets it.
   int take_early_sender(uint32_t vni, uint64_t mac);
   std::shared_ptr<PortHold> map_port_hold() const;
-  std::shared_ptr<NewPortGates> map_new_port_gates() const;
+  std::shared_ptr<NewPortHolds> map_new_port_gates() const;
   /// Returns its ifindex, or 0 if it no longer exists.
   int get_hold_device(HoldDeviceIndex index) const;
   void set_hold_device(HoldDeviceIndex index, int ifindex);

@@ -19,13 +19,13 @@ inline constexpr uint32_t kFirstUplinkSlot = 1;
 inline constexpr uint32_t kFirstGuestSlot = 17;
 
 /// Bit 0 of SteeringState::gate.
-inline constexpr uint64_t kGateClosed = 1;
+inline constexpr uint64_t kHoldActive = 1;
 /// Added to SteeringState::gate for each held packet.
-inline constexpr uint64_t kGateIncrement = 2;
+inline constexpr uint64_t kHoldIncrement = 2;
 /// Added to SteeringState::gate while a released packet is on its way back to its device's ingress.
 /// With receive packet steering, it waits in another CPU's backlog. Also added while a packet is on
 /// its way to a hold queue, which can get it as any number of segments.
-inline constexpr uint64_t kGateBacklogIncrement = uint64_t{1} << 40;
+inline constexpr uint64_t kHoldBacklogIncrement = uint64_t{1} << 40;
 
 /// skb->mark of a packet that nftables forwards to the segmenter. See clsact_qdisc.h.
 inline constexpr uint32_t kTransmitHoldMark = 0x4f564c54;
@@ -76,12 +76,12 @@ struct SteeringDevice {
 
 /// Only residents exchange frames through the bridge. All other frames pass through overlayd.
 enum GuestLocation : uint32_t {
-  kAway,
+  kRemote,
   /// The guest runs on the other host of its move. A frame from it means that it has arrived.
   kArriving,
   /// overlayd is about to write the guest's forwarding entry.
   kArrived,
-  kResident,
+  kLocal,
 };
 
 /// SteeringSlot::diversion has a generation in bits 0-31, a round in 32-39, and then a count.
@@ -128,7 +128,7 @@ struct SteeringSlot {
                                               const volatile SteeringSlot& destination,
                                               uint64_t diversion) {
   const auto generation = static_cast<uint32_t>(diversion);
-  return source.location == kResident && destination.location == kResident &&
+  return source.location == kLocal && destination.location == kLocal &&
          generation >= source.first_generation && generation >= destination.first_generation;
 }
 
@@ -201,7 +201,7 @@ struct PortHold {
 
 /// By slot, as SteeringState::gate. A closed one holds the frames from the port, each with the
 /// port's ifindex in two VLAN tags.
-struct NewPortGates {
+struct NewPortHolds {
   uint64_t gates[kSlotCount + 1];
 };
 
@@ -219,7 +219,7 @@ struct SteeringState {
   uint32_t version;
   SteeringOwner owner;
   /// Holds the received packets of an owner change, or those for a device that gets its qdisc. It
-  /// has kGateClosed and the two counts of packets in one word, so that a compare-and-swap opens it
+  /// has kHoldActive and the two counts of packets in one word, so that a compare-and-swap opens it
   /// only if no packet was held since the last one was released.
   uint64_t gate;
   uint64_t unused_words[4];
@@ -229,7 +229,7 @@ struct SteeringState {
   uint64_t drop_counts[kSteeringCounterCount];
   /// Counts the changes of the set of residents.
   uint32_t generation;
-  /// See wire/arrival_epoch.h.
+  /// See wire/arrival_phase.h.
   uint32_t peer_change_count;
   uint32_t unused_ifindex;
   uint32_t segmenter_ifindex;

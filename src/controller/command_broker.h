@@ -7,8 +7,8 @@
 #include <condition_variable>
 
 #include "controller/fleet_state.h"
-#include "controller/host_directory.h"
-#include "controller/host_stream.h"
+#include "controller/membership/host_directory.h"
+#include "controller/membership/host_stream.h"
 #include "store/ephemeral_store.h"
 
 namespace overlay::controller {

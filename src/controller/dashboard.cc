@@ -1,7 +1,7 @@
 #include "controller/dashboard.h"
 
-#include "controller/mtu_check.h"
 #include "controller/status.h"
+#include "controller/transport/mtu_check.h"
 #include "schema/message_json.h"
 
 namespace overlay::controller {

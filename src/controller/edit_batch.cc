@@ -1,6 +1,6 @@
 #include "controller/edit_batch.h"
 
-#include "controller/exempt_hosts.h"
+#include "controller/rollout/exempt_hosts.h"
 #include "inventory/validation.h"
 
 namespace overlay::controller {

@@ -1,8 +1,8 @@
 // The state that the change log replicates, and the decisions that extend it.
 #pragma once
 
-#include "controller/history.h"
 #include "controller/request_history.h"
+#include "controller/restore/history.h"
 #include "inventory/inventory.h"
 #include "protocol/rollout.h"
 #include "store/change_log.h"

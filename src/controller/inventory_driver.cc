@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "inventory/edit.h"
-#include "protocol/move_steps.h"
+#include "protocol/migration/move_steps.h"
 
 namespace overlay::controller {
 namespace {
@@ -56,7 +56,7 @@ void decide_moves(Decision& decision, const HostSessions& sessions, const Presen
   std::map<std::string_view, std::vector<std::string>> names_by_step;
   const auto advance_vm = [&](const std::string& name, const schema::Move* move) {
     schema::Vm vm = *inventory.find_vm(name);
-    const bool is_ordered_arrival = vm.next_epoch() != 0;
+    const bool is_ordered_arrival = vm.next_version() != 0;
     const std::optional<std::string_view> step =
         protocol::advance_move(vm, collect_evidence(decision.state, sessions, presence, vm, move));
     if (!step) {

@@ -2,8 +2,8 @@
 // of VNI quarantines.
 #pragma once
 
-#include "controller/health_monitor.h"
-#include "controller/relay_driver.h"
+#include "controller/migration/relay_driver.h"
+#include "controller/rollout/health_monitor.h"
 
 namespace overlay::controller {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "controller/fleet_state.h"
-#include "controller/host_directory.h"
+#include "controller/membership/host_directory.h"
 
 namespace overlay::controller {
 

@@ -3,8 +3,8 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
-#include "controller/path_evidence.h"
 #include "controller/status.h"
+#include "controller/transport/path_evidence.h"
 #include "datapath/counters.h"
 
 namespace overlay::controller {

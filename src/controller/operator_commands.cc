@@ -2,16 +2,16 @@
 
 #include <fmt/format.h>
 
-#include "controller/exempt_hosts.h"
-#include "controller/loss_repair_hosts.h"
 #include "controller/memory_budget.h"
-#include "controller/move_admission.h"
-#include "controller/mtu_check.h"
-#include "controller/recovery_evidence.h"
-#include "controller/rejoin_wait.h"
-#include "controller/restore.h"
+#include "controller/migration/move_admission.h"
+#include "controller/restore/recovery_evidence.h"
+#include "controller/restore/rejoin_wait.h"
+#include "controller/restore/restore.h"
+#include "controller/rollout/exempt_hosts.h"
+#include "controller/rollout/waves.h"
 #include "controller/stale_export.h"
-#include "controller/waves.h"
+#include "controller/transport/loss_repair_hosts.h"
+#include "controller/transport/mtu_check.h"
 #include "inventory/edit.h"
 #include "inventory/validation.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/fleet_state.h"
-#include "controller/health_monitor.h"
+#include "controller/rollout/health_monitor.h"
 
 namespace overlay::controller {
 

@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include "controller/host_admission.h"
+#include "controller/membership/host_admission.h"
 #include "controller/memory_budget.h"
 #include "controller/operator_commands.h"
 #include "controller/status.h"

@@ -11,10 +11,10 @@
 #include "controller/command_broker.h"
 #include "controller/edit_batch.h"
 #include "controller/inventory_driver.h"
-#include "controller/path_gate.h"
-#include "controller/rejoin_wait.h"
-#include "controller/saved_position.h"
-#include "controller/waves.h"
+#include "controller/restore/rejoin_wait.h"
+#include "controller/restore/saved_position.h"
+#include "controller/rollout/waves.h"
+#include "controller/transport/path_gate.h"
 
 namespace overlay::controller {
 

@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include "common/address.h"
-#include "controller/move_admission.h"
-#include "controller/path_evidence.h"
-#include "controller/relay_driver.h"
-#include "controller/supported_releases.h"
-#include "controller/waves.h"
-#include "protocol/move_steps.h"
+#include "controller/membership/supported_releases.h"
+#include "controller/migration/move_admission.h"
+#include "controller/migration/relay_driver.h"
+#include "controller/rollout/waves.h"
+#include "controller/transport/path_evidence.h"
+#include "protocol/migration/move_steps.h"
 
 namespace overlay::controller {
 namespace {

@@ -1,6 +1,6 @@
 #include "controller/telemetry_summary.h"
 
-#include "controller/host_directory.h"
+#include "controller/membership/host_directory.h"
 #include "inventory/validation.h"
 #include "wire/format.h"
 

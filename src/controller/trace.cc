@@ -6,7 +6,7 @@
 #include <netinet/ip.h>
 #include <netinet/ip6.h>
 
-#include "controller/path_evidence.h"
+#include "controller/transport/path_evidence.h"
 #include "datapath/policy.h"
 #include "inventory/edit.h"
 #include "inventory/mtu.h"

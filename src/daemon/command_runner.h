@@ -6,7 +6,7 @@
 #include "daemon/admin_server.h"
 #include "daemon/event_loop.h"
 #include "daemon/host_resources.h"
-#include "daemon/reachability_check.h"
+#include "daemon/leases/reachability_check.h"
 
 namespace overlay::daemon {
 

@@ -10,7 +10,7 @@
 #include "common/unix_socket.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
-#include "daemon/handover_target.h"
+#include "daemon/handover/handover_target.h"
 #include "daemon/released_names.h"
 #include "daemon/signals.h"
 #include "protocol/state_fields.h"
@@ -435,7 +435,7 @@ void Daemon::start_witness_watch(Worker& worker) {
 }
 
 // During a handover the objection is left to the new process, or to its repetition.
-void Daemon::on_witness_objection(const protocol::WitnessCheck::Objection& objection) {
+void Daemon::on_witness_objection(const protocol::WitnessCheck::RevisionConflict& objection) {
   if (table_source_ == TableSource::kController || handover_.is_active()) {
     return;
   }

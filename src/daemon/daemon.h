@@ -5,18 +5,18 @@
 
 #include "common/system_error.h"
 #include "daemon/admin_server.h"
-#include "daemon/adopted_ports.h"
+#include "daemon/adopted/adopted_ports.h"
+#include "daemon/adopted/owner_change_server.h"
 #include "daemon/command_runner.h"
-#include "daemon/controller_client.h"
-#include "daemon/handover_source.h"
+#include "daemon/handover/handover_source.h"
 #include "daemon/link_watch.h"
 #include "daemon/loop_thread.h"
+#include "daemon/membership/controller_client.h"
+#include "daemon/membership/provisional_tables.h"
+#include "daemon/membership/start_check_runner.h"
+#include "daemon/membership/state_file.h"
 #include "daemon/metrics_server.h"
-#include "daemon/owner_change_server.h"
 #include "daemon/port_capture.h"
-#include "daemon/provisional_tables.h"
-#include "daemon/start_check_runner.h"
-#include "daemon/state_file.h"
 #include "daemon/status_report.h"
 
 namespace overlay::daemon {
@@ -50,7 +50,7 @@ class Daemon {
   void become_live_if_allowed();
   void on_live();
   void start_witness_watch(Worker& worker);
-  void on_witness_objection(const protocol::WitnessCheck::Objection& objection);
+  void on_witness_objection(const protocol::WitnessCheck::RevisionConflict& objection);
   /// Ends forwarding, and throws RestartRequest.
   void abandon_outdated_tables();
 
@@ -92,7 +92,7 @@ class Daemon {
   std::mutex tables_mutex_;
   WorkerNotifications notifications_;
   std::unique_ptr<MetricsServer> metrics_server_;
-  DeviceKeeperClient keeper_{config_.runtime_directory};
+  DescriptorStoreClient keeper_{config_.runtime_directory};
   LinkWatch link_watch_{loop_, io::tap::PersistentIsolation(/*has_owned_copy=*/false),
                         [this] { follow_devices(); }, [this] { keeper_.request_isolation(); }};
   /// A duplicate of the runtime directory's lock. With `state_file_` it outlives `host_`, so that
@@ -103,7 +103,7 @@ class Daemon {
   StateFile state_file_{config_};
   // Nothing below may fail for a reason that could have been found before a handover commits.
   HostResources host_;
-  StartGate gate_{*host_.record};
+  StartBarrier gate_{*host_.record};
   HandoverSource handover_;
   AdoptedPorts adopted_ports_;
   OwnerChangeServer owner_changes_{config_, loop_, host_};

@@ -9,8 +9,8 @@
 
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
-#include "datapath/crash_log.h"
-#include "datapath/inbound_snapshots.h"
+#include "datapath/transport/crash_log.h"
+#include "datapath/transport/inbound_snapshots.h"
 #include "io/mapping.h"
 
 namespace overlay::daemon {

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "daemon/host_state.h"
+#include "daemon/membership/host_state.h"
 #include "daemon/port_table.h"
 #include "daemon/worker.h"
 

@@ -5,7 +5,7 @@
 #include <charconv>
 #include <optional>
 
-#include "daemon/memory_file.h"
+#include "daemon/handover/memory_file.h"
 
 namespace overlay::daemon {
 namespace {

@@ -5,7 +5,7 @@
 #include "bridge/new_port_hold.h"
 #include "daemon/data_plane.h"
 #include "daemon/event_stream.h"
-#include "daemon/host_state.h"
+#include "daemon/membership/host_state.h"
 #include "daemon/record_file.h"
 
 namespace overlay::daemon {

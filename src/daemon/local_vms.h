@@ -1,6 +1,6 @@
 #pragma once
 
-#include "daemon/table_set.h"
+#include "daemon/membership/table_set.h"
 
 namespace overlay::daemon {
 

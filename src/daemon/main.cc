@@ -8,13 +8,13 @@
 #include "bridge/tc_hook.h"
 #include "common/program.h"
 #include "common/system_error.h"
+#include "daemon/adopted/unmanaged_host_barrier.h"
 #include "daemon/build_codecs.h"
 #include "daemon/daemon.h"
-#include "daemon/device_keeper.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
+#include "daemon/handover/device_keeper.h"
 #include "daemon/service_user.h"
-#include "daemon/unmanaged_host_gate.h"
 #include "io/underlay_mtu.h"
 
 // gRPC 1.51 sizes its thread pool and its per-CPU tables by this function, and has no setting for
@@ -107,7 +107,7 @@ int run_daemon(Config config, Daemon::StartMode mode, bool should_detach) {
   };
   while (true) {
     if (mode == Daemon::StartMode::kColdStart) {
-      DeviceKeeperClient(config.runtime_directory).announce_start();
+      DescriptorStoreClient(config.runtime_directory).announce_start();
     }
     try {
       Daemon(config, kBuildCodecs, mode, report_ready).run_forever();
@@ -162,7 +162,7 @@ void run_gate(const std::filesystem::path& config_file, std::filesystem::path ru
     config.reset();
   }
   use_owner_for_files(runtime_directory);
-  pass_unmanaged_host_gate(runtime_directory, config, kBuildCodecs);
+  pass_unmanaged_host_barrier(runtime_directory, config, kBuildCodecs);
 }
 
 int run_command_line(int argc, char** argv) {

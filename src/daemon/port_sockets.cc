@@ -9,7 +9,7 @@
 #include "daemon/record_entries.h"
 #include "daemon/released_names.h"
 #include "daemon/state.pb.h"
-#include "protocol/vm_identity.h"
+#include "protocol/membership/vm_identity.h"
 
 namespace overlay::daemon {
 namespace {

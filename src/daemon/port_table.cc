@@ -8,7 +8,7 @@
 #include "daemon/local_vms.h"
 #include "daemon/record_entries.h"
 #include "io/vhost/port.h"
-#include "protocol/vm_identity.h"
+#include "protocol/membership/vm_identity.h"
 
 namespace overlay::daemon {
 namespace {

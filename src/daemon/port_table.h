@@ -6,9 +6,9 @@
 
 #include "bridge/guest_directory.h"
 #include "daemon/config.h"
+#include "daemon/handover/session_checkpoints.h"
+#include "daemon/membership/table_set.h"
 #include "daemon/port_sockets.h"
-#include "daemon/session_checkpoints.h"
-#include "daemon/table_set.h"
 #include "daemon/tap_devices.h"
 #include "datapath/engine.h"
 #include "io/factory.h"
@@ -77,7 +77,7 @@ class PortTable {
   protocol::RuntimeRecord& record_;
   std::unique_ptr<bridge::GuestDirectory> guests_ = std::make_unique<bridge::GuestDirectory>();
   PortSockets sockets_;
-  DeviceKeeperClient keeper_;
+  DescriptorStoreClient keeper_;
   SessionCheckpoints checkpoints_{keeper_};
   TapDevices tap_devices_;
   std::map<datapath::VmKey, Entry> entries_;

@@ -8,8 +8,8 @@
 #include <set>
 #include <vector>
 
+#include "daemon/membership/table_set.h"
 #include "daemon/state.pb.h"
-#include "daemon/table_set.h"
 #include "protocol/runtime_record.h"
 
 namespace overlay::daemon {

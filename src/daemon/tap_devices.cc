@@ -77,7 +77,7 @@ io::tap::OpenDevice open_in_namespace(int namespace_id, const std::string& inter
 
 }  // namespace
 
-TapDevices::TapDevices(protocol::RuntimeRecord& record, DeviceKeeperClient& keeper)
+TapDevices::TapDevices(protocol::RuntimeRecord& record, DescriptorStoreClient& keeper)
     : record_(record),
       keeper_(keeper),
       has_recorded_ports_(!record.list_entries(protocol::RecordKind::kPortWorker).empty()) {

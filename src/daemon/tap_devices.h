@@ -12,7 +12,7 @@
 #include <set>
 
 #include "bridge/tap_marks.h"
-#include "daemon/keeper_client.h"
+#include "daemon/handover/keeper_client.h"
 #include "io/device.h"
 #include "io/tap/interface.h"
 #include "protocol/runtime_record.h"
@@ -21,7 +21,7 @@ namespace overlay::daemon {
 
 class TapDevices {
  public:
-  TapDevices(protocol::RuntimeRecord& record, DeviceKeeperClient& keeper);
+  TapDevices(protocol::RuntimeRecord& record, DescriptorStoreClient& keeper);
 
   /// `had_port` is true if an earlier process of this boot served the VM. Throws
   /// std::runtime_error.
@@ -56,7 +56,7 @@ class TapDevices {
   void release_descriptor(const std::string& name);
 
   protocol::RuntimeRecord& record_;
-  DeviceKeeperClient& keeper_;
+  DescriptorStoreClient& keeper_;
   /// False if the record may have been lost.
   bool has_recorded_ports_;
   bool has_fetched_descriptors_ = false;

@@ -313,7 +313,7 @@ bool Worker::must_wait_for_link(const PortSlot& slot) const {
   }
   return slot.has_sent_outbound_frames &&
          ((uplink_->is_congested() &&
-           (slot.account.is_backlogged || !engine_.has_link_allowance(slot.id))) ||
+           (slot.account.is_backlogged || !engine_.has_transmit_credit(slot.id))) ||
           (uplink_->is_saturated() && engine_.is_waiting_for_link(slot.id)));
 }
 

@@ -10,10 +10,10 @@
 #include <memory>
 #include <thread>
 
+#include "daemon/adopted/redirect_queue.h"
 #include "daemon/config.h"
 #include "daemon/poll_budget.h"
 #include "daemon/port_scheduler.h"
-#include "daemon/redirect_queue.h"
 #include "daemon/task_queue.h"
 #include "daemon/worker_notifications.h"
 #include "datapath/engine.h"

@@ -7,14 +7,14 @@
 #include "datapath/broadcast_signals.h"
 #include "datapath/engine.h"
 #include "datapath/fragment_cache.h"
-#include "datapath/header_log.h"
 #include "datapath/hold_pool.h"
 #include "datapath/option_usage.h"
-#include "datapath/sent_frames.h"
-#include "protocol/control_budget.h"
-#include "protocol/lane_record.h"
-#include "protocol/round_trip.h"
-#include "protocol/send_policy.h"
+#include "datapath/transport/header_log.h"
+#include "datapath/transport/sent_frames.h"
+#include "protocol/leases/control_budget.h"
+#include "protocol/leases/send_policy.h"
+#include "protocol/transport/lane_record.h"
+#include "protocol/transport/round_trip.h"
 
 namespace overlay::datapath {
 
@@ -103,7 +103,7 @@ struct Context {
   uint32_t release_quota = 0;
   /// Released frames have congested the uplink. Backlogs wait until the ports have forwarded this
   /// many frames, or have left space.
-  size_t release_debt = 0;
+  size_t pacing_deficit = 0;
   /// Uplink::is_stalled(), as of the last send or Pipeline::check_stalled_uplink().
   bool is_uplink_stalled = false;
   /// Signals are raised deep inside a peer and routed once the pipeline is between batches.

@@ -64,8 +64,8 @@ ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplin
   register_handler(protocol::kRetransmissionEnd, MessageRole::kRequest, repair_receiver_);
   register_handler(protocol::kPathFenceRequest, MessageRole::kRequest, fences_);
   register_handler(protocol::kPathFenceReply, MessageRole::kReply, fences_);
-  register_handler(protocol::kEpochFenceRequest, MessageRole::kRequest, fences_);
-  register_handler(protocol::kEpochFenceReply, MessageRole::kReply, fences_);
+  register_handler(protocol::kMappingFenceRequest, MessageRole::kRequest, fences_);
+  register_handler(protocol::kMappingFenceReply, MessageRole::kReply, fences_);
 }
 
 void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes frame) {
@@ -205,7 +205,7 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     // The kernel of an unmanaged host can send from the lanes' ports too.
     peer.get_inbound_aliases().on_lease_request(
         !request.is_unmanaged && !peer.is_unmanaged() &&
-            protocol::parse_payload<paths::SenderEpoch>(request).uses_aliases(),
+            protocol::parse_payload<paths::SenderMapping>(request).uses_aliases(),
         context_.now);
   }
   protocol::Responder::on_request(peer.get_inbound(), request, packet.format, context_.now);
@@ -256,7 +256,7 @@ bool ControlHandler::is_superseded(const DeferredRequest& deferred) const {
 protocol::Time ControlHandler::get_unrecorded_frames_end(const Peer& peer,
                                                          const ControlMessage& request) const {
   protocol::Time end = peer.get_kernel_frames_end();
-  if (protocol::parse_payload<paths::SenderEpoch>(request).is_unsettled()) {
+  if (protocol::parse_payload<paths::SenderMapping>(request).is_unsettled()) {
     const protocol::Time complete_since = context_.config.runtime_record->get_complete_since();
     protocol::advance_time(end,
                            std::min(complete_since, context_.now) + protocol::kFormatCloseDelay);

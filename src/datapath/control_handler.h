@@ -5,13 +5,13 @@
 #include <deque>
 
 #include "datapath/echo_handler.h"
-#include "datapath/fence_handler.h"
-#include "datapath/lease_releases.h"
+#include "datapath/leases/lease_releases.h"
+#include "datapath/membership/revision_verifier.h"
 #include "datapath/message_handler.h"
-#include "datapath/moves.h"
-#include "datapath/repair_receiver.h"
+#include "datapath/migration/moves.h"
 #include "datapath/sender_limits.h"
-#include "datapath/witnesses.h"
+#include "datapath/transport/fence_handler.h"
+#include "datapath/transport/repair_receiver.h"
 
 namespace overlay::datapath {
 
@@ -27,7 +27,7 @@ class ControlHandler {
   void register_handler(wire::MessageType type, MessageRole role, MessageHandler& handler);
 
   EchoHandler& get_echo_handler() { return echo_handler_; }
-  Witnesses& get_witnesses() { return witnesses_; }
+  RevisionVerifier& get_witnesses() { return witnesses_; }
   LeaseReleases& get_lease_releases() { return lease_releases_; }
   SenderLimits& get_sender_limits() { return sender_limits_; }
 
@@ -79,7 +79,7 @@ class ControlHandler {
   /// True if a much later retransmission waits too, as after a pause of this process.
   bool is_superseded(const DeferredRequest& deferred) const;
   /// Until this time, any worker may have received frames that precede `request` and have no
-  /// recorded lease: from the peer's kernel, or from its earlier epoch across this host's reboot.
+  /// recorded lease: from the peer's kernel, or from its earlier mapping across this host's reboot.
   protocol::Time get_unrecorded_frames_end(const Peer& peer,
                                            const wire::ControlMessage& request) const;
   /// Holds a lease request until all workers have read their backlogs.
@@ -105,7 +105,7 @@ class ControlHandler {
   /// By message type.
   std::array<Registration, 256> registrations_;
   EchoHandler echo_handler_{context_, transmitter_, *this};
-  Witnesses witnesses_{context_, tables_, *this};
+  RevisionVerifier witnesses_{context_, tables_, *this};
   LeaseReleases lease_releases_{context_, tables_, responder_, *this};
   SenderLimits sender_limits_{context_, transmitter_, uplink_, *this};
   FenceHandler fences_{context_,   transmitter_,   uplink_,          tables_,

@@ -301,15 +301,15 @@ bool Engine::needs_poll(PortId id) const {
   return has_unsent_frames(id) || implementation_->attached_ports[id]->input.needs_read();
 }
 
-bool Engine::has_link_allowance(PortId id) const {
-  return implementation_->pipeline.context.hold_pool.has_link_allowance(
+bool Engine::has_transmit_credit(PortId id) const {
+  return implementation_->pipeline.context.hold_pool.has_transmit_credit(
       implementation_->attached_ports[id]->key);
 }
 
 bool Engine::is_waiting_for_link(PortId id) const {
   const Context& context = implementation_->pipeline.context;
-  return !has_link_allowance(id) && context.hold_pool.is_waiting_for_reachable_peer(
-                                        implementation_->attached_ports[id]->key, context.now);
+  return !has_transmit_credit(id) && context.hold_pool.is_waiting_for_reachable_peer(
+                                         implementation_->attached_ports[id]->key, context.now);
 }
 
 void Engine::finish_broadcasts() {

@@ -12,10 +12,10 @@
 #include <string>
 #include <vector>
 
+#include "datapath/adopted/release_schedule.h"
 #include "datapath/counters.h"
 #include "datapath/frame_observer.h"
 #include "datapath/port.h"
-#include "datapath/release_schedule.h"
 #include "datapath/shared_state.h"
 #include "datapath/uplink.h"
 #include "datapath/vm_counters.h"
@@ -33,7 +33,7 @@ namespace overlay::datapath {
 struct CrashLog;
 class EchoHandler;
 class LeaseReleases;
-class Witnesses;
+class RevisionVerifier;
 
 class Clock {
  public:
@@ -149,7 +149,7 @@ class Engine {
   /// True if poll_port() must be called again before the worker waits for the device.
   bool needs_poll(PortId id) const;
   /// True if the port may be polled behind a stalled uplink, although it sends to other hosts.
-  bool has_link_allowance(PortId id) const;
+  bool has_transmit_credit(PortId id) const;
   /// True if the port has no such allowance, and its newest held frame is for a reachable peer.
   bool is_waiting_for_link(PortId id) const;
   /// A broadcast to many hosts takes several polls. Call this on every worker before export_state()
@@ -191,7 +191,7 @@ class Engine {
   schema::TraceReport trace_frame(VmKey source, wire::Bytes frame) const;
 
   EchoHandler& get_echo_handler();
-  Witnesses& get_witnesses();
+  RevisionVerifier& get_witnesses();
   LeaseReleases& get_lease_releases();
 
  private:

@@ -1,7 +1,7 @@
 // Engine's recovery from its predecessor's CrashLog.
-#include "datapath/crash_log.h"
 #include "datapath/engine_implementation.h"
-#include "datapath/inbound_snapshots.h"
+#include "datapath/transport/crash_log.h"
+#include "datapath/transport/inbound_snapshots.h"
 
 namespace overlay::datapath {
 

@@ -39,7 +39,7 @@ size_t Engine::estimate_state_size() const {
 
 std::string Engine::export_state() const {
   Pipeline& pipeline = implementation_->begin_operation();
-  // Records the epoch if no peer has needed it yet. The next process would give it a later start.
+  // Records the mapping if no peer has needed it yet. The next process would give it a later start.
   pipeline.context.lane_record.get_layout();
   const Context& context = pipeline.context;
   google::protobuf::Arena arena(get_arena_options());

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "datapath/crash_log.h"
+#include "datapath/transport/crash_log.h"
 #include "datapath/vm_key.h"
 #include "protocol/state_fields.h"
 #include "wire/flow_hash.h"

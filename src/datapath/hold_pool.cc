@@ -105,7 +105,7 @@ bool HoldPool::is_nearly_full(const HoldGroup& group, size_t added_bytes) const 
           2 * (group.byte_count + added_bytes) >= largest_group_->byte_count);
 }
 
-bool HoldPool::has_link_allowance(VmKey owner) const {
+bool HoldPool::has_transmit_credit(VmKey owner) const {
   const auto share = shares_.find(owner);
   return used_bytes_ < kLinkAllowanceBytes &&
          (share == shares_.end() || share->second.frames.size() < kLinkAllowanceFrameCount);

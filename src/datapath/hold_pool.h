@@ -111,7 +111,7 @@ class HoldPool {
 
   /// True if `owner` may add frames that wait for a full link. The allowance is so small that a
   /// slow link sends them before kMaxHoldTime.
-  bool has_link_allowance(VmKey owner) const;
+  bool has_transmit_credit(VmKey owner) const;
   /// True if the newest frame of `owner` waits for a reachable peer.
   bool is_waiting_for_reachable_peer(VmKey owner, protocol::Time now) const;
 

@@ -37,7 +37,7 @@ Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule, c
       inbound_aliases_(*context.config.runtime_record, address, context.config.worker_index),
       tables_(tables),
       schedule_(schedule),
-      unleased_gate_(*context.config.runtime_record, address, context.now),
+      unleased_barrier_(*context.config.runtime_record, address, context.now),
       session_(context.round_trip),
       lanes_(context.lane_record, address),
       backlog_(context),
@@ -58,15 +58,15 @@ void Peer::configure(const schema::Host& host) {
     inbound_aliases_.on_lease_request(/*uses_aliases=*/false, context_.now);
     // Unleased frames have no aliases, which the peer requires until a lease request says so.
     if (is_unmanaged_ && accepts_aliases_ && tables_.has_local_further_addresses()) {
-      unleased_gate_.require_reply();
+      unleased_barrier_.require_reply();
     } else if (is_unmanaged_ && accepts_aliases_) {
       send_request(session_.make_routed_request(MessageType::kLeaseRequest, context_.now, 0));
     }
   }
   if (is_unmanaged_) {
-    update_unleased_gate();
+    update_unleased_barrier();
   } else {
-    unleased_gate_.close_gate();
+    unleased_barrier_.close_gate();
   }
   if (inbound_.is_exempt() && !host.exempt()) {
     context_.last_unleased = context_.last_sent[wire::kOldFormat] = context_.now;
@@ -81,15 +81,15 @@ void Peer::configure(const schema::Host& host) {
 void Peer::configure_session() {
   session_.configure(
       inbound_.is_exempt() ? protocol::make_exempt_policy(context_.policy) : context_.policy,
-      is_unmanaged_ && unleased_gate_.is_open(), context_.now);
+      is_unmanaged_ && unleased_barrier_.is_open(), context_.now);
   may_be_unmanaged_ = session_.may_be_unmanaged();
   renewal_times_.fill(protocol::kDistantPast);
 }
 
-void Peer::update_unleased_gate() {
-  const bool was_open = unleased_gate_.is_open();
-  const bool needs_request = unleased_gate_.update_gate(context_.now);
-  if (was_open != unleased_gate_.is_open()) {
+void Peer::update_unleased_barrier() {
+  const bool was_open = unleased_barrier_.is_open();
+  const bool needs_request = unleased_barrier_.update_gate(context_.now);
+  if (was_open != unleased_barrier_.is_open()) {
     configure_session();
   }
   if (needs_request) {
@@ -112,7 +112,7 @@ void Peer::send_unleased_probe() {
 }
 
 void Peer::measure_unleased_round_trip() {
-  if (unleased_gate_.poll_round_trip_probe(context_.now)) {
+  if (unleased_barrier_.poll_round_trip_probe(context_.now)) {
     send_unleased_probe();
   }
 }
@@ -127,7 +127,8 @@ void Peer::check_adoption() {
 
 void Peer::apply_policy() {
   configure_session();
-  if (has_recent_frames() || std::min(timer_deadline_, unleased_gate_.get_deadline()) != kNever ||
+  if (has_recent_frames() ||
+      std::min(timer_deadline_, unleased_barrier_.get_deadline()) != kNever ||
       (session_.has_any_lease(context_.now) && !session_.is_unleased())) {
     schedule_now();
   }
@@ -242,20 +243,20 @@ void Peer::send_request(const wire::ControlMessage& request) {
   message.worker = context_.config.worker_index;
   message.offered_formats = session_.get_usable_formats();
   if (message.type == MessageType::kLeaseRequest) {
-    paths::SenderEpoch epoch = lanes_.on_lease_request_sent(context_.now);
+    paths::SenderMapping mapping = lanes_.on_lease_request_sent(context_.now);
     if (may_have_unleased_frames()) {
-      epoch.set_is_receiver_unmanaged(true);
+      mapping.set_is_receiver_unmanaged(true);
       message.cookie = notice_cookie_.value_or(message.cookie);
     }
     // Without a lease, the next frame follows a reply, which sets `accepts_aliases_`.
-    epoch.set_uses_aliases(!is_unmanaged_ && !session_.is_unleased() &&
-                           (accepts_aliases_ || !session_.has_any_lease(context_.now)));
-    epoch.set_digest_seed(resend_log_.get_digest_seed());
-    epoch.set_stream_id(repair_sender_ != nullptr ? repair_sender_->get_stream_id()
-                                                  : wire::kNoStreamId);
-    epoch.set_round_trip_ms(session_.get_round_trip().get_latest() / 1ms);
-    epoch.set_is_unanswered(session_.is_silent(protocol::kShortSilence, context_.now));
-    protocol::set_payload(message, epoch);
+    mapping.set_uses_aliases(!is_unmanaged_ && !session_.is_unleased() &&
+                             (accepts_aliases_ || !session_.has_any_lease(context_.now)));
+    mapping.set_digest_seed(resend_log_.get_digest_seed());
+    mapping.set_stream_id(repair_sender_ != nullptr ? repair_sender_->get_stream_id()
+                                                    : wire::kNoStreamId);
+    mapping.set_round_trip_ms(session_.get_round_trip().get_latest() / 1ms);
+    mapping.set_is_unanswered(session_.is_silent(protocol::kShortSilence, context_.now));
+    protocol::set_payload(message, mapping);
     // A request in another format says nothing about the port that the frames take.
     if (session_.get_last_sent(message.format) == session_.get_last_sent()) {
       reset_heartbeat_countdown();
@@ -277,8 +278,9 @@ void Peer::send_request(const wire::ControlMessage& request) {
                                ~resend_log_.get_unrepeatable_paths(lanes_, backlog_));
     protocol::set_payload(message, fence);
   }
-  if (message.type == protocol::kPathFenceRequest || message.type == protocol::kEpochFenceRequest) {
-    unleased_gate_.on_fence_request(context_.now);
+  if (message.type == protocol::kPathFenceRequest ||
+      message.type == protocol::kMappingFenceRequest) {
+    unleased_barrier_.on_fence_request(context_.now);
   }
   // A silent peer must not use up the checks of the others.
   if (message.type != MessageType::kMarker && !session_.is_retrying()) {
@@ -331,7 +333,7 @@ void Peer::on_stage_notice(const wire::ControlMessage& notice) {
   }
   if (session_.is_unleased() || (is_about_fence && may_have_unleased_frames())) {
     // The session asks an unmanaged host nothing. A reply that lists a fence closes
-    // `unleased_gate_`.
+    // `unleased_barrier_`.
     send_request(
         session_.make_routed_request(MessageType::kLeaseRequest, context_.now, notice_count_++));
   }
@@ -349,12 +351,12 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
     large_frames_.on_receipt_reply(reply);
   } else if (reply.type == protocol::kPathFenceReply) {
     on_path_fence_reply(reply, status);
-  } else if (reply.type == protocol::kEpochFenceReply) {
+  } else if (reply.type == protocol::kMappingFenceReply) {
     // Only the worker that answers this one's other requests sends its cookie and build.
     if (reply.is_granted) {
       session_.on_reply(reply, status.is_overloaded(), context_.now);
     }
-    lanes_.on_epoch_fence_reply(reply, status, session_, now);
+    lanes_.on_mapping_fence_reply(reply, status, session_, now);
   } else if (reply.type == MessageType::kStageNotice) {
     on_stage_notice(reply);
   }
@@ -375,11 +377,12 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   }
   accepts_aliases_ = !reply.is_unmanaged;
   // The session takes this field as permission to send without a lease.
-  reply.is_unmanaged = reply.is_unmanaged && unleased_gate_.proves_no_fence(status, request_time);
+  reply.is_unmanaged =
+      reply.is_unmanaged && unleased_barrier_.proves_no_fence(status, request_time);
   if (!reply.is_unmanaged) {
     on_agent_message(reply);
   }
-  unleased_gate_.on_lease_reply(status, request_time, context_.now);
+  unleased_barrier_.on_lease_reply(status, request_time, context_.now);
   session_.on_reply(reply, status.is_overloaded(), context_.now);
   session_.on_lease_reply(reply, context_.now);
   lanes_.on_lease_reply(reply, status, session_, context_.now);
@@ -431,7 +434,7 @@ void Peer::on_uplink_error(const UplinkError& error,
     }
   } else if (request && (request->type == MessageType::kLeaseRequest || session_.is_unleased())) {
     session_.on_port_unreachable(*request, context_.now);
-    unleased_gate_.on_probe_reply(protocol::get_request_time(*request), context_.now);
+    unleased_barrier_.on_probe_reply(protocol::get_request_time(*request), context_.now);
     schedule_now();
   } else if (session_.request_heartbeat(error.format, context_.now)) {
     schedule_now();
@@ -460,9 +463,10 @@ void Peer::select_paths() {
   }
   const bool is_bulk = frame_rate_.is_exceeded(context_.now);
   update_pausing();
-  // Nothing drains the paths to an unmanaged host, so its lanes need the same ports in every epoch.
+  // Nothing drains the paths to an unmanaged host, so its lanes need the same ports in every
+  // mapping.
   using enum protocol::LaneTable::Spread;
-  lanes_.set_spread(is_unmanaged_ ? kAllPorts : is_bulk ? kWithSparePort : kOnePort);
+  lanes_.set_multipath_enabled(is_unmanaged_ ? kAllPorts : is_bulk ? kWithSparePort : kOnePort);
   const protocol::LaneTable::Changes changes =
       lanes_.select_paths(session_, get_lane_demand(), context_.now);
   context_.counters[kLaneSwitches] += changes.format_change_count;
@@ -484,12 +488,12 @@ void Peer::run_protocol() {
     flushed_formats_ = 0;
   }
   if (is_unmanaged_) {
-    update_unleased_gate();
+    update_unleased_barrier();
   }
   if (session_.is_unleased() && !inbound_.is_exempt()) {
     context_.record_unleased_sending();
   }
-  if (unleased_gate_.poll_probe(session_.is_unleased() && has_held_frames(), context_.now)) {
+  if (unleased_barrier_.poll_probe(session_.is_unleased() && has_held_frames(), context_.now)) {
     send_unleased_probe();
   }
   const bool is_waiting = has_held_frames() || needs_route_search();
@@ -510,7 +514,7 @@ void Peer::run_protocol() {
   // Requests are stamped later than every frame before them.
   context_.update_time();
   const Time now = context_.now;
-  Time deadline = std::min({send_requests(), repair_deadline, unleased_gate_.get_deadline(),
+  Time deadline = std::min({send_requests(), repair_deadline, unleased_barrier_.get_deadline(),
                             std::max(now, backlog_.get_release_time())});
   if (has_held_frames()) {
     last_held_at_ = now;
@@ -568,9 +572,9 @@ void Peer::update_admissions() {
   }
   if (session_.is_unleased()) {
     Time& renewal_time = renewal_times_[wire::kOldFormat];
-    renewal_time = unleased_gate_.is_awaiting_probe(context_.now)
+    renewal_time = unleased_barrier_.is_awaiting_probe(context_.now)
                        ? protocol::kDistantPast
-                       : std::min(renewal_time, unleased_gate_.get_probe_time());
+                       : std::min(renewal_time, unleased_barrier_.get_probe_time());
   }
   if (is_delayed(context_.now)) {
     renewal_times_.fill(protocol::kDistantPast);
@@ -597,9 +601,9 @@ protocol::LaneSet Peer::get_flushed_lanes(Flush& flush) {
   }
   if (const Time sent_at = std::min(flush.sent_at, session_.get_last_sent());
       flush.needs_probe && session_.is_unleased() &&
-      !unleased_gate_.are_frames_drained(sent_at, context_.now)) {
+      !unleased_barrier_.are_frames_drained(sent_at, context_.now)) {
     context_.update_time();
-    if (unleased_gate_.poll_drain_probe(sent_at, context_.now)) {
+    if (unleased_barrier_.poll_drain_probe(sent_at, context_.now)) {
       send_unleased_probe();
     }
     return context_.config.dscp_classes.get_covered_buckets(flush.flushed_lanes);
@@ -611,7 +615,8 @@ protocol::LaneSet Peer::get_flushed_lanes(Flush& flush) {
     // An unmanaged host acknowledges nothing.
     if (!session_.is_unleased() && !lanes_.is_lane_flushed(lane, session_, flush.sent_at)) {
       request_flush(wire::kAllFormats, flush.sent_at);
-    } else if (session_.is_unleased() || large_frames_.settle_frames(lane, flush.sent_at)) {
+    } else if (session_.is_unleased() ||
+               large_frames_.resolve_unacknowledged_frames(lane, flush.sent_at)) {
       flush.flushed_lanes |= 1U << lane;
     } else {
       schedule_now();
@@ -660,9 +665,9 @@ void Peer::request_answer(bool do_frames_wait) {
   }
 }
 
-void Peer::forget_network(uint32_t vni) {
-  large_frames_.forget_network(vni);
-  context_.sent_frames.forget_network(vni, context_.now);
+void Peer::purge_network(uint32_t vni) {
+  large_frames_.purge_network(vni);
+  context_.sent_frames.purge_network(vni, context_.now);
 }
 
 void Peer::start_probe(uint32_t lane_count) {

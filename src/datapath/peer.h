@@ -3,17 +3,17 @@
 #include <optional>
 #include <queue>
 
-#include "datapath/aliases.h"
-#include "datapath/backlog.h"
-#include "datapath/inbound_snapshots.h"
-#include "datapath/large_frames.h"
-#include "datapath/repair_sender.h"
-#include "datapath/resend_log.h"
+#include "datapath/leases/aliases.h"
 #include "datapath/transmitter.h"
-#include "protocol/inbound_aliases.h"
-#include "protocol/rate_threshold.h"
-#include "protocol/responder.h"
-#include "protocol/unleased_gate.h"
+#include "datapath/transport/backlog.h"
+#include "datapath/transport/inbound_snapshots.h"
+#include "datapath/transport/large_frames.h"
+#include "datapath/transport/repair_sender.h"
+#include "datapath/transport/resend_log.h"
+#include "protocol/adopted/unleased_barrier.h"
+#include "protocol/leases/inbound_aliases.h"
+#include "protocol/leases/responder.h"
+#include "protocol/transport/rate_threshold.h"
 #include "wire/inner_frame.h"
 
 namespace overlay::datapath {
@@ -36,7 +36,7 @@ struct Flush {
   /// The lanes that still hold some of them, and those that are proven.
   protocol::LaneSet holding_lanes = 0;
   protocol::LaneSet flushed_lanes = 0;
-  /// Toward an unmanaged host, UnleasedGate::are_frames_drained() stands in for the proof.
+  /// Toward an unmanaged host, UnleasedBarrier::are_frames_drained() stands in for the proof.
   bool needs_probe = false;
 };
 
@@ -104,7 +104,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
         context_.now < renewal_times_[format] && !context_.is_uplink_stalled) [[likely]] {
       transmit_frame(lane, encapsulation, header, frame, flow.ecn);
     } else {
-      send_slowly(encapsulation, frame, flow_hash, broadcast_id);
+      send_on_slow_path(encapsulation, frame, flow_hash, broadcast_id);
     }
   }
 
@@ -196,7 +196,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void request_answer(bool do_frames_wait);
   /// For an unmanaged peer. The result is 0 if it answers no probe.
   void measure_unleased_round_trip();
-  protocol::Duration get_unleased_round_trip() const { return unleased_gate_.get_round_trip(); }
+  protocol::Duration get_unleased_round_trip() const { return unleased_barrier_.get_round_trip(); }
   /// Appends the matching held frames to `output`, each lane's in order.
   void take_frames(const HoldPool::Predicate& predicate, HoldQueue& output);
   /// Replaces each held plain broadcast of the network `vni` with a directed copy for each of
@@ -207,11 +207,11 @@ class alignas(64) Peer final : private protocol::RequestSink {
   wire::FormatSet get_unconfirmed_formats() const { return large_frames_.get_measurable_formats(); }
   /// The peer has become unmanaged, and its fences or the large frames from before are not settled.
   bool is_hand_back_pending() const {
-    return (is_unmanaged_ && !unleased_gate_.is_open()) ||
+    return (is_unmanaged_ && !unleased_barrier_.is_open()) ||
            (session_.is_unleased() && large_frames_.get_unconfirmed_paths() != 0);
   }
   /// Keeps the frames of a deleted network from reaching a successor with its VNI.
-  void forget_network(uint32_t vni);
+  void purge_network(uint32_t vni);
 
   void start_probe(uint32_t lane_count);
   bool is_probing() const { return probed_paths_ != 0; }
@@ -312,7 +312,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
     return session_.is_unleased() || context_.now < kernel_frames_end_;
   }
   void configure_session();
-  void update_unleased_gate();
+  void update_unleased_barrier();
   void send_unleased_probe();
   /// True if a move or the unleased gate waits for a reply, and frames depend on it or the peer
   /// has shown that it is alive. It is then polled as for held frames.
@@ -342,8 +342,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void update_admissions();
   void update_probed_paths();
 
-  void send_slowly(const std::shared_ptr<const Encapsulation>& encapsulation,
-                   const ValidatedFrame& frame, uint32_t flow_hash, uint32_t broadcast_id);
+  void send_on_slow_path(const std::shared_ptr<const Encapsulation>& encapsulation,
+                         const ValidatedFrame& frame, uint32_t flow_hash, uint32_t broadcast_id);
   void hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_id);
   protocol::LaneTable::Fit check_size(uint8_t lane, size_t outer_size, protocol::Time enqueued_at);
   /// True if a take-over still delays a frame that has arrived at `arrival_time`.
@@ -410,7 +410,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// From a notice about a fence. Lease requests echo it until one is answered.
   std::optional<wire::Cookie> notice_cookie_;
   protocol::RateThreshold frame_rate_;
-  protocol::UnleasedGate unleased_gate_;
+  protocol::UnleasedBarrier unleased_barrier_;
   protocol::PeerSession session_;
   protocol::LaneTable lanes_;
   Backlog backlog_;

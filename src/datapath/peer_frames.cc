@@ -55,8 +55,9 @@ size_t Peer::get_wire_size(const HeldFrame& frame) const {
   return frame.size - (omits_trailer ? wire::kDirectedTrailerSize : 0);
 }
 
-void Peer::send_slowly(const std::shared_ptr<const Encapsulation>& encapsulation,
-                       const ValidatedFrame& frame, uint32_t flow_hash, uint32_t broadcast_id) {
+void Peer::send_on_slow_path(const std::shared_ptr<const Encapsulation>& encapsulation,
+                             const ValidatedFrame& frame, uint32_t flow_hash,
+                             uint32_t broadcast_id) {
   const uint8_t lane = select_lane(flow_hash);
   const wire::Format format = protocol::get_format(admissions_[lane].path);
   const PrebuiltHeader& header = encapsulation->tagged[format];
@@ -153,17 +154,17 @@ Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
   const Fit fit = lanes_.check_size(lane, outer_size, enqueued_at, session_,
                                     context_.get_link_mtu(), context_.now);
   // A frame that would time out during a slow search is fragmented, or reported as suspected.
-  const bool is_last_chance =
+  const bool is_deadline_reached =
       context_.now - enqueued_at >= get_size_timeout() &&
       lanes_.get_lane_path(lane).get_mtu().has_rejected(outer_size, enqueued_at);
-  return fit == Fit::kUnknown && is_last_chance ? Fit::kTooBig : fit;
+  return fit == Fit::kUnknown && is_deadline_reached ? Fit::kTooBig : fit;
 }
 
 void Peer::release_frames() {
   if (resend_log_.take_gap_flag()) {
     backlog_.on_frame_lost();
   }
-  if ((session_.is_unleased() && unleased_gate_.is_awaiting_probe(context_.now)) ||
+  if ((session_.is_unleased() && unleased_barrier_.is_awaiting_probe(context_.now)) ||
       !backlog_.start_release(session_)) {
     return;
   }

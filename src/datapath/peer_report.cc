@@ -19,12 +19,12 @@ void add_bad_paths(const Peer& peer, const Context& context, schema::PeerReport&
   protocol::PathSet home_paths = 0;
   for (uint8_t lane = 0; lane < wire::kLaneCount && !session.is_unreachable(format); ++lane) {
     if (lanes.get_lane(lane).is_active(context.now)) {
-      home_paths |= protocol::to_path_set(lanes.get_home_path(lane, session));
+      home_paths |= protocol::to_path_set(lanes.get_preferred_path(lane, session));
     }
   }
   protocol::visit_paths(home_paths, [&](PathId id) {
     const Path& path = lanes.get_path(id);
-    if (path.get_health() < Path::Health::kDead && !lanes.is_narrow(id, context.now)) {
+    if (path.get_health() < Path::Health::kDead && !lanes.has_reduced_mtu(id, context.now)) {
       return;
     }
     schema::BadPath& bad_path = *report.add_bad_paths();

@@ -16,17 +16,17 @@ bool Peer::has_state() const {
 bool Peer::needs_handover() const {
   // The peer can ask for a frame's receipt for kMaxHoldTime, and takes a missing one for a loss.
   return has_state() || inbound_.has_recent_request(context_.now - kMaxHoldTime) ||
-         (unleased_gate_.is_open() ? protocol::UnleasedGate::is_boot_recent(context_.now)
-                                   : is_unmanaged_);
+         (unleased_barrier_.is_open() ? protocol::UnleasedBarrier::is_boot_recent(context_.now)
+                                      : is_unmanaged_);
 }
 
 void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   saved.set_address(address_);
   saved.set_heartbeat_countdown(heartbeat_countdown_);
   saved.set_spread_until(protocol::write_time(frame_rate_.get_exceeded_until()));
-  saved.set_probe_answered_at(protocol::write_time(unleased_gate_.get_answered_at()));
-  if (is_unmanaged_ && !unleased_gate_.is_open()) {
-    unleased_gate_.save(*saved.mutable_closed_gate());
+  saved.set_probe_answered_at(protocol::write_time(unleased_barrier_.get_answered_at()));
+  if (is_unmanaged_ && !unleased_barrier_.is_open()) {
+    unleased_barrier_.save(*saved.mutable_closed_gate());
   }
   session_.save(*saved.mutable_session());
   inbound_.save(saved);
@@ -53,11 +53,11 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
 void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec) {
   session_.restore(saved.session());
   if (session_.is_unleased()) {
-    unleased_gate_.forget_fences();
-    unleased_gate_.on_probe_answer(protocol::read_time(saved.probe_answered_at()));
-    unleased_gate_.update_gate(context_.now);
+    unleased_barrier_.forget_fences();
+    unleased_barrier_.on_probe_answer(protocol::read_time(saved.probe_answered_at()));
+    unleased_barrier_.update_gate(context_.now);
   } else if (is_unmanaged_ && saved.has_closed_gate()) {
-    unleased_gate_.restore(saved.closed_gate(), context_.now);
+    unleased_barrier_.restore(saved.closed_gate(), context_.now);
   }
   inbound_.restore(saved, context_.now);
   accepts_aliases_ = saved.accepts_aliases();

@@ -178,8 +178,8 @@ void Pipeline::check_stalled_uplink() {
 
 void Pipeline::resume_release() {
   check_stalled_uplink();
-  if (context.release_debt != 0 && !uplink_.is_congested()) [[unlikely]] {
-    context.release_debt = 0;
+  if (context.pacing_deficit != 0 && !uplink_.is_congested()) [[unlikely]] {
+    context.pacing_deficit = 0;
   }
 }
 
@@ -191,7 +191,7 @@ size_t Pipeline::poll_port(LocalPort& port) {
     continue_broadcast(port, kBroadcastStepSize);
   }
   if (frame_count != 0) {
-    context.release_debt -= std::min(context.release_debt, frame_count);
+    context.pacing_deficit -= std::min(context.pacing_deficit, frame_count);
     complete_batch();
   }
   // After a full batch, the worker polls again without a pause.
@@ -1046,9 +1046,9 @@ void Pipeline::complete_batch() {
     }
   }
   transmitter.flush();
-  if (context.release_quota != kReleaseQuota && context.release_debt == 0 &&
+  if (context.release_quota != kReleaseQuota && context.pacing_deficit == 0 &&
       uplink_.is_congested()) {
-    context.release_debt = kPortWeight * (kReleaseQuota - context.release_quota);
+    context.pacing_deficit = kPortWeight * (kReleaseQuota - context.release_quota);
   }
   ports.reset_copies();
 }

@@ -9,7 +9,7 @@
 #pragma once
 
 #include "datapath/control_handler.h"
-#include "datapath/gateway_sources.h"
+#include "datapath/membership/gateway_sources.h"
 
 namespace overlay::datapath {
 

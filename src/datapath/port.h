@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "datapath/bridge_port.h"
+#include "datapath/adopted/bridge_port.h"
 #include "datapath/discard_counter.h"
 #include "wire/bytes.h"
 

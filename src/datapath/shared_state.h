@@ -1,8 +1,8 @@
 #pragma once
 
-#include "datapath/address_owners.h"
+#include "datapath/membership/address_owners.h"
+#include "datapath/migration/shared_move_state.h"
 #include "datapath/receive_queue.h"
-#include "datapath/shared_move_state.h"
 
 namespace overlay::datapath {
 

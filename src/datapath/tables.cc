@@ -146,7 +146,7 @@ void Tables::remove_entries(const schema::TableUpdate& update, VmListener& liste
     listed_hosts_.erase(address);
     // Tables from before a move may lack the VM's new host.
     if (std::ranges::none_of(learned_locations_, [&](const auto& entry) {
-          return entry.second.epoch > revision_ && entry.second.host == address;
+          return entry.second.version > revision_ && entry.second.host == address;
         })) {
       peers_.erase(address);
     }
@@ -243,7 +243,7 @@ void Tables::remove_network(uint32_t vni, VmListener& listener) {
   context_.hold_pool.drop_if([&](const HeldFrame& frame) { return frame.owner.vni == vni; },
                              kDropUnknownDestination);
   for (const auto& [address, peer] : peers_) {
-    peer->forget_network(vni);
+    peer->purge_network(vni);
   }
 }
 
@@ -281,16 +281,16 @@ void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& li
   }
   if (const auto learned = learned_locations_.find(vm.key);
       learned != learned_locations_.end() && placement.is_plausible(learned->second, revision_)) {
-    const bool is_ahead = learned->second.epoch > placement.get_current().epoch;
+    const bool is_ahead = learned->second.version > placement.get_current().version;
     placement.learn_location(learned->second);
     if (learned->second.host != address) {
       get_or_add_peer(learned->second.host);
     }
     // Both hosts of an ordered move are managed, so tables that miss it may also miss an adoption.
     // A location that is settled, or that a cold move has introduced, can be on an unmanaged host.
-    const uint64_t move_revision = (learned->second.epoch + 1) / 2;
+    const uint64_t move_revision = (learned->second.version + 1) / 2;
     if (is_ahead && move_revision > revision_ && !learned->second.is_settled &&
-        learned->second.epoch != learned->second.run_epoch) {
+        learned->second.version != learned->second.run_version) {
       for (const wire::Ipv4Address host : {learned->second.host, learned->second.previous_host}) {
         if (Peer* peer = find_peer(host); peer != nullptr && peer->is_unmanaged()) {
           override_owner(*peer, /*is_unmanaged=*/false, move_revision);

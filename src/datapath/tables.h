@@ -3,11 +3,11 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
-#include "datapath/extra_addresses.h"
 #include "datapath/local_ports.h"
+#include "datapath/membership/extra_addresses.h"
 #include "datapath/peer.h"
 #include "datapath/policy.h"
-#include "protocol/placement.h"
+#include "protocol/migration/placement.h"
 
 namespace overlay::datapath {
 
@@ -87,7 +87,7 @@ class Tables {
   bool is_new_location(VmKey key, const protocol::Location& location) const;
   /// True if an earlier boot of this host may have known `location`.
   bool predates_boot(const protocol::Location& location) const {
-    return location.host != 0 && location.epoch <= protocol::to_epoch(boot_revision_);
+    return location.host != 0 && location.version <= protocol::to_version(boot_revision_);
   }
   /// Keeps a new location, which a host has announced, until the tables supersede it.
   void learn_location(VmKey key, const protocol::Location& location, VmListener& listener);

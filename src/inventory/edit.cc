@@ -7,8 +7,8 @@
 #include <span>
 
 #include "inventory/validation.h"
-#include "protocol/move_steps.h"
-#include "protocol/vm_identity.h"
+#include "protocol/membership/vm_identity.h"
+#include "protocol/migration/move_steps.h"
 
 namespace overlay::inventory {
 namespace {
@@ -35,9 +35,9 @@ void copy_placement(const schema::Vm& source, schema::Vm& vm) {
   vm.set_host_address(source.host_address());
   vm.set_next_host_address(source.next_host_address());
   vm.set_previous_host_address(source.previous_host_address());
-  vm.set_epoch(source.epoch());
-  vm.set_next_epoch(source.next_epoch());
-  vm.set_run_epoch(source.run_epoch());
+  vm.set_version(source.version());
+  vm.set_next_version(source.next_version());
+  vm.set_run_version(source.run_version());
   *vm.mutable_former_host_addresses() = source.former_host_addresses();
   vm.set_awaited_revision(source.awaited_revision());
   vm.set_pulls_unmanaged_frames(source.pulls_unmanaged_frames());
@@ -388,8 +388,8 @@ class ChangePlanner {
       relocate_vm(*current, vm, host, MoveKind::kListed);
     } else if (!recover_move(vm, host)) {
       // A lagging host may have an earlier location of this VNI and MAC, which must be superseded.
-      vm.set_epoch(revision_);
-      vm.set_run_epoch(is_recovery_ ? 0 : revision_);
+      vm.set_version(revision_);
+      vm.set_run_version(is_recovery_ ? 0 : revision_);
     }
     return vm;
   }
@@ -492,7 +492,7 @@ class ChangePlanner {
       check_device_kept(current, vm, destination);
     }
     if (is_cold) {
-      vm.set_run_epoch(revision_);
+      vm.set_run_version(revision_);
     }
     const schema::Host& listed_source = inventory_.find_host(vm.host_address())->host;
     const schema::Host& source =

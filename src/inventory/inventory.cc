@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/move_steps.h"
-#include "protocol/witness.h"
+#include "protocol/membership/witness.h"
+#include "protocol/migration/move_steps.h"
 
 namespace overlay::inventory {
 namespace {
@@ -419,9 +419,9 @@ std::vector<const HostEntry*> Inventory::list_unmanaged_members(uint32_t vni) co
   return hosts;
 }
 
-Witnesses Inventory::find_witnesses(const HostEntry& host) const {
+RevisionVerifier Inventory::find_witnesses(const HostEntry& host) const {
   constexpr size_t kNeighborCountPerSide = 2;
-  Witnesses list;
+  RevisionVerifier list;
   auto entry = witness_ring_.find(get_ring_position(host.host.address()));
   if (entry == witness_ring_.end()) {
     return list;

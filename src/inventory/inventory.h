@@ -36,7 +36,7 @@ struct HostEntry {
   std::vector<schema::TakenAddress> taken_addresses;
 };
 
-using Witnesses = absl::InlinedVector<const HostEntry*, 5>;
+using RevisionVerifier = absl::InlinedVector<const HostEntry*, 5>;
 
 struct NetworkEntry {
   schema::Network network;
@@ -98,7 +98,7 @@ class Inventory {
   /// The unmanaged hosts that have the tables of the network `vni`, which may be unknown.
   std::vector<const HostEntry*> list_unmanaged_members(uint32_t vni) const;
   /// `host` and up to four other managed hosts, each of which has `host` in its own list.
-  Witnesses find_witnesses(const HostEntry& host) const;
+  RevisionVerifier find_witnesses(const HostEntry& host) const;
   schema::WitnessList make_witness_list(const HostEntry& host) const;
 
   uint64_t get_revision() const { return revision_; }

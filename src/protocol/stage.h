@@ -35,7 +35,7 @@ inline Duration get_start_delay(wire::FormatSet build_formats,
                                 std::optional<wire::FormatSet> previous_open_formats) {
   const bool lacks_open_format =
       (previous_open_formats.value_or(wire::kAllFormats) & ~build_formats) != 0;
-  return lacks_open_format && is_enabled(Safeguard::kStartGate) ? kFormatCloseDelay : Duration{};
+  return lacks_open_format && is_enabled(Safeguard::kStartBarrier) ? kFormatCloseDelay : Duration{};
 }
 
 }  // namespace overlay::protocol

@@ -1,4 +1,4 @@
-// Receivers on loopback sockets get datagrams with the epochs that the classifier would write.
+// Receivers on loopback sockets get datagrams with the phases that the classifier would write.
 #include "io/udp/arrival_order.h"
 
 #include <gmock/gmock.h>
@@ -17,7 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
-using wire::make_arrival_epoch;
+using wire::make_arrival_phase;
 using Sequences = std::vector<uint32_t>;
 
 constexpr uint16_t kFirstPort = 14789;
@@ -43,8 +43,8 @@ class ArrivalOrderTest : public adopt::PrivateNetworkTest {
     }
   }
 
-  void send_packet(uint32_t worker_index, uint32_t epoch, uint32_t sequence) const {
-    const std::array words = {htonl(0x08000000 | epoch), htonl(sequence)};
+  void send_packet(uint32_t worker_index, uint32_t phase, uint32_t sequence) const {
+    const std::array words = {htonl(0x08000000 | phase), htonl(sequence)};
     const sockaddr_in address = make_socket_address(INADDR_LOOPBACK, kFirstPort + worker_index);
     ASSERT_EQ(::sendto(sender_.get(), words.data(), sizeof words, 0,
                        reinterpret_cast<const sockaddr*>(&address), sizeof address),
@@ -74,9 +74,9 @@ class ArrivalOrderTest : public adopt::PrivateNetworkTest {
   std::array<std::unique_ptr<Receiver>, kWorkerCount> receivers_;
 };
 
-TEST_F(ArrivalOrderTest, LaterEpochWaitsUntilTheEarlierOneIsDelivered) {
-  send_packet(0, make_arrival_epoch(1), 0);
-  send_packet(1, make_arrival_epoch(2), 1);
+TEST_F(ArrivalOrderTest, LaterPhaseWaitsUntilTheEarlierOneIsDelivered) {
+  send_packet(0, make_arrival_phase(1), 0);
+  send_packet(1, make_arrival_phase(2), 1);
   EXPECT_THAT(deliver_batch(1), IsEmpty());
   EXPECT_THAT(receive_batch(0), ElementsAre(0));
   EXPECT_THAT(deliver_batch(1), IsEmpty());
@@ -85,8 +85,8 @@ TEST_F(ArrivalOrderTest, LaterEpochWaitsUntilTheEarlierOneIsDelivered) {
 }
 
 TEST_F(ArrivalOrderTest, BacklogTokenCoversAWaitingPacket) {
-  send_packet(0, make_arrival_epoch(1), 0);
-  send_packet(1, make_arrival_epoch(2), 1);
+  send_packet(0, make_arrival_phase(1), 0);
+  send_packet(1, make_arrival_phase(2), 1);
   const uint32_t token = receivers_[1]->mark_backlog();
   EXPECT_THAT(deliver_batch(1), IsEmpty());
   EXPECT_FALSE(receivers_[1]->is_backlog_read(token));
@@ -95,30 +95,30 @@ TEST_F(ArrivalOrderTest, BacklogTokenCoversAWaitingPacket) {
   EXPECT_TRUE(receivers_[1]->is_backlog_read(token));
 }
 
-TEST_F(ArrivalOrderTest, PacketsWithoutAnEpochPrecedeTheFirstEpoch) {
-  send_packet(0, wire::kNoArrivalEpoch, 0);
-  send_packet(1, make_arrival_epoch(0), 1);
+TEST_F(ArrivalOrderTest, PacketsWithoutAnPhasePrecedeTheFirstPhase) {
+  send_packet(0, wire::kNoArrivalPhase, 0);
+  send_packet(1, make_arrival_phase(0), 1);
   EXPECT_THAT(deliver_batch(1), IsEmpty());
   EXPECT_THAT(deliver_batch(0), ElementsAre(0));
   EXPECT_THAT(deliver_batch(1), ElementsAre(1));
 }
 
 TEST_F(ArrivalOrderTest, FloodDelaysAnotherWorkerOnlyByItsEarlierPackets) {
-  send_packet(0, make_arrival_epoch(1), 0);
-  send_packet(1, make_arrival_epoch(2), 1);
+  send_packet(0, make_arrival_phase(1), 0);
+  send_packet(1, make_arrival_phase(2), 1);
   for (uint32_t count = 0; count < 1000; ++count) {
-    send_packet(0, make_arrival_epoch(2), 100);
+    send_packet(0, make_arrival_phase(2), 100);
   }
   EXPECT_THAT(deliver_batch(1), IsEmpty());
   EXPECT_THAT(deliver_batch(0), ElementsAre(0));
   EXPECT_THAT(deliver_batch(0, 1), ElementsAre(100));
   EXPECT_THAT(deliver_batch(1), ElementsAre(1));
-  send_packet(2, make_arrival_epoch(2), 2);
+  send_packet(2, make_arrival_phase(2), 2);
   EXPECT_THAT(deliver_batch(2), ElementsAre(2));
 }
 
 TEST_F(ArrivalOrderTest, PollingWorkersNeedNotBeIdleAtTheSameTime) {
-  send_packet(0, make_arrival_epoch(1), 0);
+  send_packet(0, make_arrival_phase(1), 0);
   order_->set_holding(2, true);
   EXPECT_THAT(deliver_batch(0), IsEmpty());
   order_->set_holding(1, true);
@@ -127,9 +127,9 @@ TEST_F(ArrivalOrderTest, PollingWorkersNeedNotBeIdleAtTheSameTime) {
 }
 
 TEST_F(ArrivalOrderTest, HandoverKeepsTheOrderOfBufferedPackets) {
-  send_packet(0, make_arrival_epoch(1), 0);
-  send_packet(0, make_arrival_epoch(1), 1);
-  send_packet(1, make_arrival_epoch(2), 2);
+  send_packet(0, make_arrival_phase(1), 0);
+  send_packet(0, make_arrival_phase(1), 1);
+  send_packet(1, make_arrival_phase(2), 2);
   EXPECT_THAT(deliver_batch(1), IsEmpty());
   EXPECT_THAT(deliver_batch(0, 1), ElementsAre(0));
   std::array<state::UdpPosition, kWorkerCount> positions;
@@ -145,9 +145,9 @@ TEST_F(ArrivalOrderTest, HandoverKeepsTheOrderOfBufferedPackets) {
   EXPECT_THAT(deliver_batch(1), ElementsAre(2));
 }
 
-TEST_F(ArrivalOrderTest, ThreadsKeepTheOrderWhileTheEpochWrapsAround) {
+TEST_F(ArrivalOrderTest, ThreadsKeepTheOrderWhileThePhaseWrapsAround) {
   constexpr uint32_t kPacketCount = 3000;
-  constexpr uint32_t kPacketsPerEpoch = 3;
+  constexpr uint32_t kPacketsPerPhase = 3;
   std::mutex mutex;
   Sequences received;
   std::atomic<size_t> received_count = 0;
@@ -169,8 +169,8 @@ TEST_F(ArrivalOrderTest, ThreadsKeepTheOrderWhileTheEpochWrapsAround) {
   Sequences sent(kPacketCount);
   std::iota(sent.begin(), sent.end(), 0);
   for (const uint32_t sequence : sent) {
-    const uint32_t change_count = sequence / kPacketsPerEpoch - 500;
-    send_packet(change_count * 3 % kWorkerCount, make_arrival_epoch(change_count), sequence);
+    const uint32_t change_count = sequence / kPacketsPerPhase - 500;
+    send_packet(change_count * 3 % kWorkerCount, make_arrival_phase(change_count), sequence);
   }
   threads.clear();
   EXPECT_EQ(received, sent);

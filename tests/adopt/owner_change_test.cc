@@ -212,7 +212,7 @@ class OwnerChangeTest : public PrivateNetworkTest, public ::testing::WithParamIn
   /// Holds the received packets.
   std::unique_ptr<PacketHold> close_host_gate() {
     auto hold = std::make_unique<PacketHold>(netlink_, steering_, destinations_, kCapacityBytes);
-    hold->close_gate(kHostGateIndex);
+    hold->close_gate(kHostHoldIndex);
     return hold;
   }
 
@@ -431,20 +431,20 @@ TEST_P(OwnerChangeTest, ChangeOfAClassifierThatIsBeingRemovedFails) {
 TEST_P(OwnerChangeTest, GateStaysClosedWhileAReleasedPacketIsInABacklog) {
   const auto hold = close_host_gate();
   write_frame(uplink_, make_vxlan_packet(1));
-  hold->open_gate(kHostGateIndex);
+  hold->open_gate(kHostHoldIndex);
   EXPECT_EQ(steering_.get_state().gate, 0);
 
-  hold->close_gate(kHostGateIndex);
-  steering_.get_state().gate += kGateBacklogIncrement;
+  hold->close_gate(kHostHoldIndex);
+  steering_.get_state().gate += kHoldBacklogIncrement;
   const auto start_time = std::chrono::steady_clock::now();
-  hold->open_gate(kHostGateIndex);
+  hold->open_gate(kHostHoldIndex);
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, 200ms);
   EXPECT_EQ(steering_.get_state().gate, 0);
 }
 
 TEST_P(OwnerChangeTest, ClosedGateOfAnEndedProcessPassesPackets) {
   close_host_gate();
-  steering_.get_state().gate = kGateClosed;
+  steering_.get_state().gate = kHoldActive;
   write_frame(uplink_, make_vxlan_packet(5));
   EXPECT_EQ(read_sequences(guest_), Sequences{5});
 }
@@ -455,7 +455,7 @@ TEST_P(OwnerChangeTest, ClosedGateHoldsTenantPacketsAndPassesControlMessages) {
   write_frame(uplink_, make_vxlan_packet(2, {0xFF, 0xFF, 0xFF}));
   EXPECT_EQ(read_sequences(socket_), Sequences{2});
   EXPECT_THAT(read_sequences(guest_), IsEmpty());
-  hold->open_gate(kHostGateIndex);
+  hold->open_gate(kHostHoldIndex);
   EXPECT_EQ(read_sequences(guest_), Sequences{1});
 }
 
@@ -525,7 +525,7 @@ TEST_P(OwnerChangeTest, AttachingAnUnchangedDeviceDoesNotReplaceItsMapElement) {
 
 TEST_P(OwnerChangeTest, AHoldDeviceEndsWithItsDescriptor) {
   const std::shared_ptr<PortHold> hold = steering_.map_port_hold();
-  *hold = {.gate = kGateClosed, .port_ifindex = if_nametoindex("guest")};
+  *hold = {.gate = kHoldActive, .port_ifindex = if_nametoindex("guest")};
   {
     HoldDevice device(netlink_, steering_, "hold", /*has_offloads=*/false);
     steering_.set_hold_device(kPortHoldDevice, device.get_ifindex());
@@ -540,7 +540,7 @@ TEST_P(OwnerChangeTest, AHeldFrameReturnsOnlyToItsOwnPort) {
   const std::shared_ptr<PortHold> hold = steering_.map_port_hold();
   HoldDevice device(netlink_, steering_, "hold", /*has_offloads=*/false);
   steering_.set_hold_device(kPortHoldDevice, device.get_ifindex());
-  *hold = {.gate = kGateClosed, .port_ifindex = if_nametoindex("guest")};
+  *hold = {.gate = kHoldActive, .port_ifindex = if_nametoindex("guest")};
   write_frame(uplink_, make_vxlan_packet(0));
   *hold = {};
   Buffer buffer(HoldDevice::kMaxPacketSize);

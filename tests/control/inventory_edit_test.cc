@@ -1,7 +1,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "inventory/request_error.h"
-#include "protocol/move_steps.h"
+#include "protocol/migration/move_steps.h"
 #include "tests/control/inventory_fixture.h"
 
 namespace overlay::inventory {
@@ -121,15 +121,15 @@ class MoveEditTest : public InventoryFixture {
   }
 };
 
-TEST_F(MoveEditTest, TheEpochOfAnAddressNeverFalls) {
+TEST_F(MoveEditTest, TheVersionOfAnAddressNeverFalls) {
   apply_edit("move_vm { name: 'r1' host: 'b' is_cold: true }");
-  const uint64_t epoch = get_entry().epoch();
+  const uint64_t version = get_entry().version();
   apply_edit("remove_vm: 'r1'");
   replace_inventory(kSampleInventory);
-  EXPECT_GT(get_entry().epoch(), epoch);
+  EXPECT_GT(get_entry().version(), version);
 }
 
-TEST_F(MoveEditTest, ARenamedVmKeepsItsEpochAndItsMove) {
+TEST_F(MoveEditTest, ARenamedVmKeepsItsVersionAndItsMove) {
   apply_edit("move_vm { name: 'r2' host: 'c' }");
   schema::Vm expected = get_entry("r2");
   expected.set_name("r9");
@@ -137,7 +137,7 @@ TEST_F(MoveEditTest, ARenamedVmKeepsItsEpochAndItsMove) {
                                         {{"\"r2\"", "\"r9\""}, {"host = \"b\"", "host = \"c\""}}));
   EXPECT_EQ(get_entry("r9").DebugString(), expected.DebugString());
   ASSERT_EQ(inventory_.get_moves().size(), 1);
-  EXPECT_EQ(inventory_.get_moves().at("r9").revision(), expected.next_epoch());
+  EXPECT_EQ(inventory_.get_moves().at("r9").revision(), expected.next_version());
 }
 
 TEST_F(MoveEditTest, AnotherDeviceForTheNewHostLeavesThatOfTheOldHost) {

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "protocol/move_steps.h"
+#include "protocol/migration/move_steps.h"
 #include "tests/control/inventory_fixture.h"
 
 namespace overlay::inventory {

@@ -181,11 +181,11 @@ def test_absent_old_host_blocks_a_move_unless_it_is_forced(cluster):
     cluster.run_ctl("wait", "--moves", "--connected")
 
 
-def test_move_without_an_epoch_ends_once_every_host_has_drained(cluster):
+def test_move_without_a_version_ends_once_every_host_has_drained(cluster):
     """A move from an unmanaged host has none."""
     cluster.run_ctl("host", "unmanage", "h1", "--wait")
     cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
-    assert cluster.hosts["h2"].find_vm("p1").next_epoch == 0
+    assert cluster.hosts["h2"].find_vm("p1").next_version == 0
     cluster.hosts["h2"].update(settles=False)
     cluster.hosts["h3"].report_move("p1", "arrived")
     assert "h2 (" in cluster.run_ctl("wait", "--moves", "--timeout", 1, status=4)

@@ -204,4 +204,4 @@ def test_later_tables_decide_on_a_move_of_an_outdated_host(cluster, is_armed_aga
     start_hosts(cluster, *join_order)
     cluster.run_ctl("vm", "set-tags", "p1", 66, "--wait", "--skip-absent")
     vm = hosts["h2"].find_vm("p1")
-    assert (vm.host_address, vm.next_epoch) == (expected.host_address, expected.next_epoch)
+    assert (vm.host_address, vm.next_version) == (expected.host_address, expected.next_version)

@@ -1,4 +1,4 @@
-#include "controller/update_queue.h"
+#include "controller/membership/update_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -5,7 +5,7 @@
 #include <sys/socket.h>
 
 #include "common/system_error.h"
-#include "daemon/handover.h"
+#include "daemon/handover/handover.h"
 
 namespace overlay::daemon {
 namespace {

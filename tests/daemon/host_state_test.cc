@@ -1,4 +1,4 @@
-#include "daemon/host_state.h"
+#include "daemon/membership/host_state.h"
 
 #include <gtest/gtest.h>
 
@@ -57,7 +57,7 @@ TEST(HostStateTest, SavesARetirementOnceAndKeepsItUntilTheEnginesDropIt) {
   complete_save(state);
   EngineReport report = kInEffect;
   schema::MoveReport& move = report.moves.emplace_back();
-  move.set_location_epoch(20);
+  move.set_location_version(20);
   move.set_progress(schema::MOVE_PROGRESS_ARRIVED);
   state.on_engine_report(report);
   EXPECT_FALSE(state.start_save());

@@ -1,4 +1,4 @@
-#include "daemon/reachability_check.h"
+#include "daemon/leases/reachability_check.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

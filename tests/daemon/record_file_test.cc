@@ -12,8 +12,8 @@
 
 #include "common/file.h"
 #include "daemon/event_loop.h"
+#include "daemon/leases/start_barrier.h"
 #include "daemon/record_entries.h"
-#include "daemon/start_gate.h"
 #include "daemon/state.pb.h"
 #include "tests/common/temporary_directory.h"
 
@@ -252,9 +252,9 @@ TEST_F(RecordFileTest, AliasLeaseOfThePreviousReleaseDelaysNoStart) {
   const std::string expiry = protocol::encode_number(
       (get_monotonic_time() + protocol::kFormatCloseDelay).time_since_epoch().count());
   record_.put_entry({RecordKind::kFencedUntil}, expiry);
-  EXPECT_GT(StartGate(record_).compute_fence_delay(), protocol::Duration{});
+  EXPECT_GT(StartBarrier(record_).compute_fence_delay(), protocol::Duration{});
   record_.put_entry({RecordKind::kFencedUntil}, expiry + " aliases");
-  EXPECT_EQ(StartGate(record_).compute_fence_delay(), protocol::Duration{});
+  EXPECT_EQ(StartBarrier(record_).compute_fence_delay(), protocol::Duration{});
 }
 
 TEST_F(RecordFileTest, FilesOfThePreviousReleaseReplaceAnOlderRecord) {

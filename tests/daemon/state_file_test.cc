@@ -1,4 +1,4 @@
-#include "daemon/state_file.h"
+#include "daemon/membership/state_file.h"
 
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>

@@ -196,7 +196,7 @@ def test_new_process_that_fails_as_it_reports_ready_loses_nothing(fleet, fault):
 
 
 @pytest.mark.parametrize("has_rejoined", [True, False])
-def test_failed_upgrade_does_not_wait_at_the_start_gate(fleet, has_rejoined):
+def test_failed_upgrade_does_not_wait_at_the_start_barrier(fleet, has_rejoined):
     host = fleet.add_host()
     host.start_daemon("overlayd-vxlan")
     fleet.wait_until_confirmed()

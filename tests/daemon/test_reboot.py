@@ -262,9 +262,9 @@ def test_retirement_that_no_controller_has_recorded_survives_a_reboot(fleet):
     vm = controller.tables.vms[0]
     vm.host_address, vm.previous_host_address = new_host.address, old_host.address
     vm.former_host_addresses.append(old_host.address)
-    vm.epoch = controller.tables.revision + 1
+    vm.version = controller.tables.revision + 1
     controller.publish_tables()
-    wait_until(lambda: controller.get_status(new_host.name).saved_revision == vm.epoch)
+    wait_until(lambda: controller.get_status(new_host.name).saved_revision == vm.version)
     disk = new_host.state_path.read_bytes()
     wait_until(lambda: new_host.state_path.read_bytes() != disk)
 

@@ -1,4 +1,4 @@
-#include "datapath/address_owners.h"
+#include "datapath/membership/address_owners.h"
 
 #include <gtest/gtest.h>
 

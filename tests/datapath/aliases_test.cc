@@ -1,6 +1,6 @@
 // The VM that sent a frame from a further address, and the one that a frame for it is meant for.
-#include "datapath/witnesses.h"
-#include "protocol/move_steps.h"
+#include "datapath/membership/revision_verifier.h"
+#include "protocol/migration/move_steps.h"
 #include "tests/datapath/pair_test.h"
 #include "wire/address_alias.h"
 

@@ -1,4 +1,4 @@
-#include "protocol/path_messages.h"
+#include "protocol/transport/path_messages.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {

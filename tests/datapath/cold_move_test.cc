@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "protocol/move_steps.h"
-#include "protocol/move_timer.h"
+#include "protocol/migration/move_steps.h"
+#include "protocol/migration/move_timer.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -30,7 +30,7 @@ class ColdMove : public ::testing::Test {
     entry.set_vni(kVni);
     entry.set_mac(vm.mac);
     protocol::relocate_vm(entry, get_address(host), revision);
-    entry.set_run_epoch(revision);
+    entry.set_run_version(revision);
     return update;
   }
 

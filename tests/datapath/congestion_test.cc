@@ -1,7 +1,7 @@
 // A fleet whose packets all share one queue.
 #include <random>
 
-#include "protocol/move_steps.h"
+#include "protocol/migration/move_steps.h"
 #include "tests/datapath/pair_test.h"
 #include "wire/move_message.h"
 

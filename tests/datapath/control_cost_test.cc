@@ -1,6 +1,6 @@
 // The control messages of a healthy fleet, counted.
-#include "protocol/lease_release.h"
-#include "protocol/path_mtu.h"
+#include "protocol/leases/lease_release.h"
+#include "protocol/transport/path_mtu.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {

@@ -1,5 +1,5 @@
 // What a worker's next process learns from the CrashLog.
-#include "datapath/inbound_snapshots.h"
+#include "datapath/transport/inbound_snapshots.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {

@@ -1,4 +1,4 @@
-#include "protocol/lane_table.h"
+#include "protocol/transport/lane_table.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {

@@ -1,4 +1,4 @@
-#include "protocol/move_steps.h"
+#include "protocol/migration/move_steps.h"
 #include "tests/datapath/pair_test.h"
 #include "wire/inner_frame.h"
 

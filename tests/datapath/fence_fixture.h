@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/path_messages.h"
+#include "protocol/transport/path_messages.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -41,16 +41,16 @@ class FenceFixture : public PairTest<STAGE_LEGACY> {
   }
 
   /// Fences every path. The first frame lifts only its own path's fence.
-  void fence_earlier_epoch() {
+  void fence_earlier_mapping() {
     send_stream(10ms, 1ms);
     fleet.advance(10ms);
     restart_sender(/*keeps_record=*/false);
     send_frame();
     fleet.advance(200ms);
-    ASSERT_FALSE(find_messages(protocol::kEpochFenceReply).empty());
+    ASSERT_FALSE(find_messages(protocol::kMappingFenceReply).empty());
   }
 
-  /// Its lane has not lifted the fence of fence_earlier_epoch().
+  /// Its lane has not lifted the fence of fence_earlier_mapping().
   void send_frame_on_fenced_path() { send_frame(100, {.source = 0x0A000063}); }
 };
 

@@ -9,7 +9,7 @@ using ::testing::Not;
 class Fences : public FenceFixture {
  protected:
   void send_after_missed_hand_back(const std::function<void()>& after_first_frame) {
-    fence_earlier_epoch();
+    fence_earlier_mapping();
     fleet.advance(4s);
     // The receiver is cut off while it is handed back, and returns with its old tables.
     forward_link.blocked_formats = return_link.blocked_formats = wire::kAllFormats;
@@ -48,7 +48,7 @@ TEST_F(Fences, ARestartedSenderUsesLeasesTowardAnUnmanagedHostThatItsPredecessor
   };
   fleet.send_frame(sender, sender.make_frame(receiver.mac));
   fleet.advance(115ms);
-  ASSERT_THAT(find_messages(protocol::kEpochFenceReply), Not(IsEmpty()));
+  ASSERT_THAT(find_messages(protocol::kMappingFenceReply), Not(IsEmpty()));
   forward_link.filter = nullptr;
   set_receiver_unmanaged(true);
   restart_sender(/*keeps_record=*/true);
@@ -58,7 +58,7 @@ TEST_F(Fences, ARestartedSenderUsesLeasesTowardAnUnmanagedHostThatItsPredecessor
 }
 
 TEST_F(Fences, AnUnmanagedHostThatStaysSilentGetsUnleasedFrames) {
-  fence_earlier_epoch();
+  fence_earlier_mapping();
   set_receiver_unmanaged(true);
   forward_link.filter = &Datagram::is_tenant_frame;
   send_stream(4200ms, 10ms);

@@ -24,7 +24,7 @@ class FormatCount : public PairTest<STAGE_LEGACY> {
     for (state::Peer& peer : *saved.mutable_peers()) {
       change_size(*peer.mutable_session()->mutable_leases(), format_count_change);
       for (state::Inbound& inbound : *peer.mutable_inbound()) {
-        change_size(*inbound.mutable_last_heard(), format_count_change);
+        change_size(*inbound.mutable_last_request_time(), format_count_change);
       }
     }
     return saved;

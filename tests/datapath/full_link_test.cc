@@ -46,10 +46,10 @@ TEST_F(FullLink, APortBeyondItsAllowanceWaitsOnlyForAReachablePeer) {
   send_stream(10ms, 1ms);
   fleet.get_host(0).stall_threshold = 0;
   send_stream(20ms, 100us);
-  EXPECT_TRUE(engine.has_link_allowance(sender.port_id));
+  EXPECT_TRUE(engine.has_transmit_credit(sender.port_id));
   EXPECT_FALSE(engine.is_waiting_for_link(sender.port_id));
   send_stream(10ms, 100us);
-  EXPECT_FALSE(engine.has_link_allowance(sender.port_id));
+  EXPECT_FALSE(engine.has_transmit_credit(sender.port_id));
   EXPECT_TRUE(engine.is_waiting_for_link(sender.port_id));
   forward_link.blocked_formats = wire::kAllFormats;
   fleet.advance(protocol::kLeaseDuration + 100ms);

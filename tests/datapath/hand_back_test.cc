@@ -11,7 +11,7 @@ class FenceExpiry : public FenceFixture {
  protected:
   /// The receiver is paused from before its fences expire until after an unleased frame arrives.
   void send_into_backlog_after_expiry() {
-    fence_earlier_epoch();
+    fence_earlier_mapping();
     set_receiver_unmanaged(true);
     fleet.advance(100ms);
     fleet.get_host(1).is_paused = true;
@@ -34,7 +34,7 @@ TEST_F(FenceExpiry, AHandBackIsPendingWhileAFencedFrameIsWithinItsLease) {
 }
 
 TEST_F(FenceExpiry, TheKernelOfAHandedBackSenderMayUseTheFencedPorts) {
-  fence_earlier_epoch();
+  fence_earlier_mapping();
   fleet.apply_tables(make_host_update(0, /*is_unmanaged=*/true));
   fleet.get_host(0).is_paused = true;
   const auto send_from_all_lane_ports = [&] {
@@ -68,12 +68,12 @@ TEST_F(FenceExpiry, ADelayedRequestSetsNoFenceThatOutlastsTheSendersTimeout) {
   send_stream(10ms, 1ms);
   fleet.advance(10ms);
   forward_link.filter = [](Datagram& datagram) {
-    return !datagram.is_message(protocol::kEpochFenceRequest);
+    return !datagram.is_message(protocol::kMappingFenceRequest);
   };
   restart_sender(/*keeps_record=*/false);
   send_frame();
   fleet.advance(115ms);
-  const std::vector<Datagram> requests = find_messages(protocol::kEpochFenceRequest);
+  const std::vector<Datagram> requests = find_messages(protocol::kMappingFenceRequest);
   ASSERT_FALSE(requests.empty());
   // The next process sends no request of its own, because it hears no reply.
   return_link.blocked_formats = wire::kAllFormats;
@@ -84,7 +84,7 @@ TEST_F(FenceExpiry, ADelayedRequestSetsNoFenceThatOutlastsTheSendersTimeout) {
   fleet.advance(1900ms);
   fleet.inject_datagram(requests.back());
   fleet.advance(2s);
-  ASSERT_FALSE(find_messages(protocol::kEpochFenceReply).empty());
+  ASSERT_FALSE(find_messages(protocol::kMappingFenceReply).empty());
   send_stream(1500ms, 10ms);
   expect_all_delivered();
 }
@@ -115,7 +115,7 @@ TEST_F(FenceExpiry, UnleasedFramesInABacklogAreSentAgainIfTheKernelSharesThePort
 }
 
 TEST_F(FenceExpiry, AFenceThatExpiredBeforeAStartLosesNoFrame) {
-  fence_earlier_epoch();
+  fence_earlier_mapping();
   forward_link.blocked_formats = wire::kAllFormats;
   set_receiver_unmanaged(true);
   fleet.advance(4500ms);
@@ -149,7 +149,7 @@ TEST_F(FenceExpiry, ASenderThatMissedAHandBackRequestsNoFurtherFence) {
 class ForgottenFence : public FenceExpiry {
  protected:
   void SetUp() override {
-    fence_earlier_epoch();
+    fence_earlier_mapping();
     set_receiver_unmanaged(true);
     forward_link.blocked_formats = wire::kAllFormats;
     restart_sender(/*keeps_record=*/false);
@@ -217,7 +217,7 @@ TEST_F(ForgottenFence, TheFenceOutlastsTheReportOfALateDiscard) {
 class MissedHandBack : public FenceExpiry {
  protected:
   void SetUp() override {
-    fence_earlier_epoch();
+    fence_earlier_mapping();
     forward_link.blocked_formats = wire::kAllFormats;
     fleet.get_engine(0).apply_tables(make_host_update(1, /*is_unmanaged=*/true));
     fleet.advance(4500ms);
@@ -280,7 +280,7 @@ TEST_F(FenceExpiry, AReplayedRequestOfAnEarlierHandBackEndsNoFence) {
   expect_all_delivered();
 }
 
-TEST(UnleasedGate, AHandoverDoesNotRestartTheTimeoutForASilentHost) {
+TEST(UnleasedBarrier, AHandoverDoesNotRestartTheTimeoutForASilentHost) {
   TestFleet fleet(2, STAGE_LEGACY);
   TestVm& sender = fleet.add_vm(0);
   const TestVm& receiver = fleet.add_vm(1);

@@ -1,6 +1,6 @@
-#include "protocol/lease_release.h"
+#include "protocol/leases/lease_release.h"
 
-#include "datapath/lease_releases.h"
+#include "datapath/leases/lease_releases.h"
 #include "tests/datapath/pair_test.h"
 #include "wire/control_codec.h"
 

@@ -10,7 +10,7 @@
 #include <random>
 #include <vector>
 
-#include "datapath/header_log.h"
+#include "datapath/transport/header_log.h"
 
 namespace overlay::datapath {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "protocol/move_steps.h"
+#include "protocol/migration/move_steps.h"
 #include "tests/datapath/test_fleet.h"
 
 namespace overlay::testing {
@@ -100,7 +100,7 @@ class EditSequence {
     entry.set_vni(kVni);
     entry.set_mac(kFirstMac + vm);
     entry.set_host_address(get_address(host));
-    entry.set_epoch(get_revision() + 1);
+    entry.set_version(get_revision() + 1);
     publish_vm(vm);
   }
 

@@ -1,6 +1,6 @@
-#include "protocol/move_steps.h"
-#include "protocol/move_timer.h"
-#include "protocol/placement.h"
+#include "protocol/migration/move_steps.h"
+#include "protocol/migration/move_timer.h"
+#include "protocol/migration/placement.h"
 #include "tests/datapath/pair_test.h"
 #include "wire/move_message.h"
 
@@ -734,7 +734,7 @@ TEST_F(MoveTest, TheSavedRetirementOfAnotherMoveIsIgnored) {
   schema::MoveReport& move = *saved_tables.add_retired_moves();
   move.mutable_vm()->set_vni(kVni);
   move.mutable_vm()->set_mac(old_port.mac);
-  move.set_location_epoch(protocol::to_epoch(revision + 1));
+  move.set_location_version(protocol::to_version(revision + 1));
   fleet.apply_tables(saved_tables);
   exchange_frames(old_port, 5);
   EXPECT_EQ(get_progress(), schema::MOVE_PROGRESS_NONE);
@@ -1069,7 +1069,7 @@ TEST_F(FinishedMoveTest, AReceiverThatMissedAColdMoveOfASettledSourceGrantsItsRo
 
 TEST_F(FinishedMoveTest, AnIdleSenderIsToldThatItsGrantIsMissing) {
   return_to_lagging_host();
-  // The controller of release 0.3.0 adds a VM with epoch 0 each time.
+  // The controller of release 0.3.0 adds a VM with version 0 each time.
   for (const int host : {kOtherHost, kPeerHost}) {
     schema::TableUpdate addition;
     addition.set_revision(++revision);
@@ -1216,7 +1216,7 @@ TEST_F(MoveTest, ALocationThatTheTablesContradictIsIgnored) {
   wire::MoveMessage& message = *batch.add_messages();
   message.set_vni(kVni);
   *message.mutable_vm() =
-      protocol::Location{.epoch = protocol::to_epoch(revision), .host = get_address(kOtherHost)}
+      protocol::Location{.version = protocol::to_version(revision), .host = get_address(kOtherHost)}
           .to_message(old_port.mac);
   const std::string payload = batch.SerializeAsString();
   Buffer frame(wire::kMaxControlFrameSize);

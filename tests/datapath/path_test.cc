@@ -2,8 +2,8 @@
 #include <random>
 #include <set>
 
-#include "protocol/path_id.h"
-#include "protocol/path_messages.h"
+#include "protocol/transport/path_id.h"
+#include "protocol/transport/path_messages.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -223,7 +223,7 @@ TEST_F(Paths, ARestartedSenderResumesEachLaneOnItsPathWithoutAFence) {
   fleet.set_stage(0, STAGE_SWITCHED);
   const Time restart_time = fleet.now();
   send_flows(60ms, 100us);
-  EXPECT_THAT(find_messages(protocol::kEpochFenceRequest), IsEmpty());
+  EXPECT_THAT(find_messages(protocol::kMappingFenceRequest), IsEmpty());
   EXPECT_THAT(list_used_ports(restart_time), SizeIs(kSpreadPortCount - 4));
   expect_each_flow_delivered();
 }
@@ -240,7 +240,7 @@ TEST_F(Paths, ASenderWithoutItsRecordFencesWhatItsPredecessorSent) {
   fleet.reboot_host(0);
   fleet.set_stage(0, STAGE_SWITCHED);
   send_flows(300ms, 100us);
-  EXPECT_THAT(find_messages(protocol::kEpochFenceReply), Not(IsEmpty()));
+  EXPECT_THAT(find_messages(protocol::kMappingFenceReply), Not(IsEmpty()));
   expect_each_flow_delivered();
 }
 

@@ -98,7 +98,7 @@ TEST_P(QuarantineAndRestart, OutlastsTheRestartOfEitherHost) {
 
 INSTANTIATE_TEST_SUITE_P(Hosts, QuarantineAndRestart, ::testing::Values(0, 1));
 
-TEST_F(Quarantine, OutlastsANewEpochOfTheSender) {
+TEST_F(Quarantine, OutlastsANewMappingOfTheSender) {
   send_frames_on_detour(1900ms);
   fleet.advance(200ms);
   // Unlike other DSCP classes, another worker count delays no fence.

@@ -1,5 +1,5 @@
 // How soon frames flow again after a fault, whatever its length and whatever preceded it.
-#include "protocol/path_messages.h"
+#include "protocol/transport/path_messages.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {

@@ -6,8 +6,8 @@
 #include <map>
 #include <memory>
 
-#include "datapath/crash_log.h"
 #include "datapath/engine.h"
+#include "datapath/transport/crash_log.h"
 #include "tests/wire/packet_builder.h"
 #include "wire/sequence_number.h"
 

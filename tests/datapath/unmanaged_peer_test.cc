@@ -1,8 +1,8 @@
 // A kernel VXLAN host beside a move, and senders whose tables miss a change of the owner.
 #include <vector>
 
-#include "protocol/move_steps.h"
-#include "protocol/move_timer.h"
+#include "protocol/migration/move_steps.h"
+#include "protocol/migration/move_timer.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -657,7 +657,7 @@ class MoveToKernelHost : public ::testing::Test {
 };
 
 TEST_F(MoveToKernelHost, ASenderWithOldTablesStillReachesThatHost) {
-  entry.set_run_epoch(2);
+  entry.set_run_version(2);
   announce_move();
   EXPECT_THAT(link.frames, ::testing::Not(IsEmpty()));
   expect_kernel_guest_gets_frames();

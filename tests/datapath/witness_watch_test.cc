@@ -1,5 +1,5 @@
 // A live host whose tables are provisional, and peers that have newer ones.
-#include "datapath/witnesses.h"
+#include "datapath/membership/revision_verifier.h"
 #include "tests/datapath/pair_test.h"
 
 namespace overlay::testing {
@@ -55,7 +55,7 @@ class ProvisionalHost : public ::testing::TestWithParam<bool> {
   TestFleet fleet{3, STAGE_LEGACY};
   TestVm& local = fleet.add_vm(kRebootedHost);
   TestVm& remote = fleet.add_vm(kPeerHost);
-  std::vector<protocol::WitnessCheck::Objection> objections;
+  std::vector<protocol::WitnessCheck::RevisionConflict> objections;
 };
 
 INSTANTIATE_TEST_SUITE_P(Peers, ProvisionalHost, ::testing::Bool());

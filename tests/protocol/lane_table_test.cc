@@ -1,11 +1,11 @@
-#include "protocol/lane_table.h"
+#include "protocol/transport/lane_table.h"
 
 #include <gtest/gtest.h>
 
 namespace overlay::protocol {
 namespace {
 
-TEST(LaneTable, InheritsUnleasedPathsWhenAnotherWorkerSettledTheEpoch) {
+TEST(LaneTable, InheritsUnleasedPathsWhenAnotherWorkerSettledTheMapping) {
   constexpr wire::Ipv4Address kFencedPeer = 1;
   constexpr wire::Ipv4Address kUnmanagedPeer = 2;
   const Time now(std::chrono::hours(1));
@@ -14,7 +14,7 @@ TEST(LaneTable, InheritsUnleasedPathsWhenAnotherWorkerSettledTheEpoch) {
   paths::LanesEntry entry;
   entry.set_covers_all_workers(true);
   first_worker.put_lanes(kFencedPeer, entry);
-  first_worker.put_unleased_epoch(kUnmanagedPeer);
+  first_worker.put_unleased_mapping(kUnmanagedPeer);
 
   LaneRecord second_worker(record, 1, 2, {}, 8, now);
   HostRoundTrip round_trip;

@@ -1,4 +1,4 @@
-#include "protocol/owner_drain.h"
+#include "protocol/adopted/owner_drain.h"
 
 #include <gtest/gtest.h>
 

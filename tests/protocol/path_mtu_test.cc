@@ -1,4 +1,4 @@
-#include "protocol/path_mtu.h"
+#include "protocol/transport/path_mtu.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/path.h"
+#include "protocol/transport/path.h"
 
 #include <gtest/gtest.h>
 

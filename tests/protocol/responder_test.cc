@@ -1,4 +1,4 @@
-#include "protocol/responder.h"
+#include "protocol/leases/responder.h"
 
 #include <gtest/gtest.h>
 
@@ -50,18 +50,18 @@ TEST_F(ResponderTest, GrantsWhatTheStageAccepts) {
   }
 }
 
-TEST_F(ResponderTest, ADelayedRequestOfAnEndedEpochDoesNotFenceItsSuccessor) {
-  const auto fence_epoch = [&](uint64_t number, Time issued_at) {
-    paths::SenderEpoch epoch;
-    epoch.set_epoch(number);
-    return peer.fence_earlier_epochs(0, epoch, issued_at, now += 1ms);
+TEST_F(ResponderTest, ADelayedRequestOfAnEndedMappingDoesNotFenceItsSuccessor) {
+  const auto fence_mapping = [&](uint64_t number, Time issued_at) {
+    paths::SenderMapping mapping;
+    mapping.set_mapping(number);
+    return peer.fence_earlier_mappings(0, mapping, issued_at, now += 1ms);
   };
   InboundPaths& inbound = peer.get_worker(0, now).paths;
-  paths::SenderEpoch first_epoch;
-  first_epoch.set_epoch(1);
-  inbound.on_lease_request(first_epoch, now);
+  paths::SenderMapping first_mapping;
+  first_mapping.set_mapping(1);
+  inbound.on_lease_request(first_mapping, now);
   const Time early_issue_time = now;
-  ASSERT_TRUE(fence_epoch(3, now));
+  ASSERT_TRUE(fence_mapping(3, now));
   const auto read_recorded_fences = [&] {
     return InboundPaths(record, 1, 0, now).get_fenced_paths();
   };
@@ -69,31 +69,31 @@ TEST_F(ResponderTest, ADelayedRequestOfAnEndedEpochDoesNotFenceItsSuccessor) {
   inbound.lift_fences(kAllPaths);
   ASSERT_EQ(read_recorded_fences(), 0);
 
-  EXPECT_FALSE(fence_epoch(2, early_issue_time));
+  EXPECT_FALSE(fence_mapping(2, early_issue_time));
   EXPECT_EQ(inbound.get_fenced_paths(), 0);
-  EXPECT_TRUE(fence_epoch(3, early_issue_time));
-  EXPECT_TRUE(fence_epoch(4, now));
+  EXPECT_TRUE(fence_mapping(3, early_issue_time));
+  EXPECT_TRUE(fence_mapping(4, now));
   EXPECT_EQ(inbound.get_fenced_paths(), kAllPaths);
 }
 
-TEST_F(ResponderTest, AnEpochThatWasToldToBeginIsNotFenced) {
-  paths::SenderEpoch epoch;
-  epoch.set_epoch(2);
-  epoch.set_is_unsettled(true);
+TEST_F(ResponderTest, AnMappingThatWasToldToBeginIsNotFenced) {
+  paths::SenderMapping mapping;
+  mapping.set_mapping(2);
+  mapping.set_is_unsettled(true);
   assign_stage(STAGE_LEGACY);
   wire::ControlMessage request = {.format = kGeneve, .capabilities = wire::kLocalCapabilities};
-  set_payload(request, epoch);
+  set_payload(request, mapping);
   const Time early_issue_time = now;
   now += 1ms;
   const wire::ControlMessage reply = responder.answer_lease(peer, request, now);
   ASSERT_FALSE(reply.is_granted);
-  ASSERT_FALSE(parse_payload<paths::Status>(reply).has_earlier_epoch());
+  ASSERT_FALSE(parse_payload<paths::Status>(reply).has_earlier_mapping());
 
-  // Delayed requests of the same epoch, and of the one before it.
-  epoch.set_is_recent(true);
-  EXPECT_TRUE(peer.fence_earlier_epochs(0, epoch, now, now));
-  epoch.set_epoch(1);
-  EXPECT_FALSE(peer.fence_earlier_epochs(0, epoch, early_issue_time, now));
+  // Delayed requests of the same mapping, and of the one before it.
+  mapping.set_is_recent(true);
+  EXPECT_TRUE(peer.fence_earlier_mappings(0, mapping, now, now));
+  mapping.set_mapping(1);
+  EXPECT_FALSE(peer.fence_earlier_mappings(0, mapping, early_issue_time, now));
   EXPECT_EQ(peer.get_worker(0, now).paths.get_fenced_paths(), 0);
 }
 

@@ -1,4 +1,4 @@
-#include "protocol/round_trip.h"
+#include "protocol/transport/round_trip.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/transfer.h"
+#include "protocol/migration/transfer.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

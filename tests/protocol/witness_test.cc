@@ -1,4 +1,4 @@
-#include "protocol/witness.h"
+#include "protocol/membership/witness.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,7 +1,7 @@
 add_subdirectory(${PROJECT_SOURCE_DIR}/model ${PROJECT_BINARY_DIR}/model)
 
 # The product's sources again, with safeguards that can be disabled.
-file(GLOB product_sources CONFIGURE_DEPENDS
+file(GLOB_RECURSE product_sources CONFIGURE_DEPENDS
   ${PROJECT_SOURCE_DIR}/src/protocol/*.cc ${PROJECT_SOURCE_DIR}/src/datapath/*.cc)
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(overlay-simulation ${sources} ${product_sources})
@@ -53,7 +53,7 @@ add_simulation_test(replayed_reply_after_handover --count 100 --loss-repair 2
 add_simulation_test(large_frame_beside_filter --seed 15045862)
 # Late markers of two earlier processes arrive while their successor sends numbered frames.
 add_simulation_test(late_streams --seed 89 --loss-repair 2 --faults worker-change,mtu)
-add_simulation_test(epochs --count 300 --faults worker-change,mtu)
+add_simulation_test(mappings --count 300 --faults worker-change,mtu)
 add_simulation_test(determinism --count 40 --check-determinism)
 # Of the frames that an outage drops, only those around the receiver's reboot may be lost.
 add_simulation_test(outages_beside_reboots --count 300 --check-resend --faults power-loss,partition)
@@ -79,7 +79,7 @@ endfunction()
 add_safeguard_test(drain "P3 reordered")
 add_safeguard_test(restart-drain "P3 reordered")
 add_closing_safeguard_test(arrival-order --faults pause,toggle,unread-grant)
-add_safeguard_test(start-gate "P1 format mismatch")
+add_safeguard_test(start-barrier "P1 format mismatch")
 add_safeguard_test(disk-distrust "P4 trusted disk")
 add_safeguard_test(close-delay "P1 format mismatch")
 add_safeguard_test(rollback-barrier "P4 rollback barrier")
@@ -88,7 +88,7 @@ add_safeguard_test(cross-check "P7 uncontained delay" --faults stage,busy-filter
 # Either of these two keeps frames out of a filtered port.
 add_safeguard_test(lane-pause "P1 late fallback" --disable cross-check
   --faults stage,busy-filter,delay,pause)
-add_safeguard_test(epoch-fence "P3 reordered" --faults stage,worker-change)
+add_safeguard_test(mapping-fence "P3 reordered" --faults stage,worker-change)
 add_safeguard_test(fence-record "P6 duplicated" --faults stage,forgotten-fence)
 add_safeguard_test(take-over-order "P3 reordered" --faults adopt-beside-pause)
 add_safeguard_test(holder-record "P1 format mismatch" --faults stage,toggle,other-build,delay)

@@ -5,7 +5,7 @@
 #include <array>
 #include <set>
 
-#include "daemon/table_set.h"
+#include "daemon/membership/table_set.h"
 #include "protocol/rollout.h"
 #include "schema/host_api.pb.h"
 #include "tests/simulation/fleet.h"

@@ -1,5 +1,5 @@
 // The operator and the hypervisor of a VM move, around the controller's own steps.
-#include "protocol/move_steps.h"
+#include "protocol/migration/move_steps.h"
 #include "protocol/safeguard.h"
 #include "tests/simulation/world.h"
 
@@ -108,7 +108,7 @@ void Controller::remove_vm(int vm) {
 }
 
 void Controller::publish_relocation(int vm, schema::Vm entry, int host) {
-  entry.set_run_epoch(tables_.get_revision() + 1);
+  entry.set_run_version(tables_.get_revision() + 1);
   publish_vm(entry);
   const uint64_t revision = tables_.get_revision();
   world_.scheduler.trace("vm{} is on h{} in revision {}", vm, host, revision);

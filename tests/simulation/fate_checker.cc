@@ -1,6 +1,6 @@
 #include "tests/simulation/fate_checker.h"
 
-#include "protocol/round_trip.h"
+#include "protocol/transport/round_trip.h"
 #include "tests/simulation/fault_log.h"
 #include "tests/simulation/world.h"
 

@@ -1,6 +1,6 @@
 #include "tests/simulation/faults.h"
 
-#include "protocol/path_messages.h"
+#include "protocol/transport/path_messages.h"
 
 namespace overlay::simulation {
 namespace {

@@ -1,7 +1,7 @@
 #include "tests/simulation/host.h"
 
-#include "datapath/crash_log.h"
-#include "datapath/inbound_snapshots.h"
+#include "datapath/transport/crash_log.h"
+#include "datapath/transport/inbound_snapshots.h"
 #include "protocol/paths.pb.h"
 #include "protocol/safeguard.h"
 #include "protocol/stage.h"

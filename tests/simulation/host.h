@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "daemon/host_state.h"
+#include "daemon/membership/host_state.h"
 #include "tests/simulation/start_check_driver.h"
 #include "tests/simulation/unmanaged_host.h"
 #include "tests/simulation/worker.h"

@@ -1,6 +1,6 @@
 #include "tests/simulation/run.h"
 
-#include "protocol/path_messages.h"
+#include "protocol/transport/path_messages.h"
 #include "tests/simulation/fate_checker.h"
 #include "tests/simulation/faults.h"
 #include "wire/move_message.h"

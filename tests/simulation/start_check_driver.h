@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "datapath/start_check.h"
+#include "datapath/membership/start_check.h"
 #include "tests/simulation/sockets.h"
 
 namespace overlay::simulation {

@@ -1,6 +1,6 @@
 #include "tests/simulation/underlay.h"
 
-#include "protocol/path_messages.h"
+#include "protocol/transport/path_messages.h"
 #include "tests/simulation/world.h"
 #include "wire/move_message.h"
 
@@ -27,7 +27,7 @@ bool decode_packet(const Packet& packet, wire::TunnelHeader& header) {
 std::string get_type_name(wire::MessageType type) {
   static const std::map<int, std::string> kNames = {
       {0, "lease"},    {2, "marker"},   {4, "fence"}, {8, "notice"},      {10, "receipts"},
-      {16, "witness"}, {18, "release"}, {32, "move"}, {64, "path-fence"}, {66, "epoch-fence"}};
+      {16, "witness"}, {18, "release"}, {32, "move"}, {64, "path-fence"}, {66, "mapping-fence"}};
   const auto entry = kNames.find(static_cast<int>(type) & ~1);
   return entry == kNames.end() ? "other" : entry->second;
 }
@@ -38,18 +38,18 @@ std::string describe_fences(const wire::ControlMessage& message) {
   using enum wire::MessageType;
   const wire::MessageType type = message.type;
   std::string text;
-  if (type == kLeaseRequest || type == protocol::kEpochFenceRequest) {
-    const auto epoch = parse_payload<paths::SenderEpoch>(message);
-    text = epoch.is_unsettled() ? fmt::format(" unsettled {:x}", epoch.epoch()) : "";
+  if (type == kLeaseRequest || type == protocol::kMappingFenceRequest) {
+    const auto mapping = parse_payload<paths::SenderMapping>(message);
+    text = mapping.is_unsettled() ? fmt::format(" unsettled {:x}", mapping.mapping()) : "";
   } else if (type == kMarker) {
     text = parse_payload<paths::Marker>(message).lifts_fence() ? " lifts" : "";
   } else if (type == protocol::kPathFenceRequest) {
     text = fmt::format(" paths {:x}", parse_payload<paths::FenceRequest>(message).paths());
   } else if (type == kLeaseReply || type == kMarkerReply || type == protocol::kPathFenceReply ||
-             type == protocol::kEpochFenceReply) {
+             type == protocol::kMappingFenceReply) {
     const auto status = parse_payload<paths::Status>(message);
     text += status.fenced_paths() != 0 ? fmt::format(" fenced {:x}", status.fenced_paths()) : "";
-    text += status.has_earlier_epoch() ? " earlier-epoch" : "";
+    text += status.has_earlier_mapping() ? " earlier-mapping" : "";
     for (const paths::LastFrame& frame : status.last_frames()) {
       text += fmt::format(" [{} idle {} us, fingerprint {:x}]", frame.path(), frame.idle_us(),
                           frame.fingerprint());

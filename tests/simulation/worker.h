@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "daemon/table_set.h"
+#include "daemon/membership/table_set.h"
 #include "tests/simulation/guest.h"
 #include "tests/simulation/host_clock.h"
 #include "tests/simulation/sockets.h"

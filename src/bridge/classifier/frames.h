@@ -7,7 +7,7 @@
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
 
-inline bool is_further_address(const SteeringDevice& device, Slot& slot, MacAddress mac) {
+inline bool is_secondary_address(const SteeringDevice& device, Slot& slot, MacAddress mac) {
   return find_value(address_map, {mac, device.vni, device.slot}) != nullptr ||
          (slot.is_gateway != 0 && find_value(address_map, {mac, device.vni, 0}) == nullptr);
 }

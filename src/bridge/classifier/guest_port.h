@@ -79,8 +79,8 @@ inline int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice
   }
   const Addresses addresses = load_addresses(skb);
   const MacAddress mac = slot->mac;
-  const bool is_own_address =
-      mac != 0 && (addresses.source == mac || is_further_address(device, *slot, addresses.source));
+  const bool is_own_address = mac != 0 && (addresses.source == mac ||
+                                           is_secondary_address(device, *slot, addresses.source));
   if (!is_own_address) {
     if (mac != 0 || find_value(address_map, {addresses.source, device.vni, 0}) != nullptr ||
         find_value(address_map, {slot->claimed_mac, device.vni, 0}) == nullptr) {
@@ -155,7 +155,7 @@ inline int divert_if_moving(__sk_buff* skb, State& state, const SteeringDevice& 
   }
   // overlayd needs only one copy of a unicast frame that the bridge floods.
   if (!is_broadcast && ((addresses.destination != destination.mac &&
-                         !is_further_address(device, destination, addresses.destination)) ||
+                         !is_secondary_address(device, destination, addresses.destination)) ||
                         !claim_frame(skb, *frame))) {
     return kDrop;
   }
@@ -235,7 +235,7 @@ inline int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& dev
 /// The hold follows the rules, so a released frame passes without them.
 inline int send_or_hold_for_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
                                   const SteeringDevice* origin) {
-  volatile PortHold* hold = find_value(port_gate_map, 0);
+  volatile PortHold* hold = find_value(port_hold_map, 0);
   if (hold == nullptr || hold->port_ifindex != skb->ifindex) {
     return send_to_guest(skb, state, device, origin);
   }
@@ -244,7 +244,7 @@ inline int send_or_hold_for_guest(__sk_buff* skb, State& state, const SteeringDe
     return kContinue;
   }
   const int action = send_to_guest(skb, state, device, origin);
-  if (action != kContinue || (hold->gate & kGateClosed) == 0) {
+  if (action != kContinue || (hold->gate & kHoldActive) == 0) {
     return action;
   }
   const uint32_t hold_ifindex = find_hold_device(kPortHoldDevice);
@@ -253,7 +253,7 @@ inline int send_or_hold_for_guest(__sk_buff* skb, State& state, const SteeringDe
   }
   // The gate may have closed for another port since the first check. It cannot from here on.
   if (hold->port_ifindex != skb->ifindex) {
-    __sync_fetch_and_add(&hold->gate, -kGateBacklogIncrement);
+    __sync_fetch_and_add(&hold->gate, -kHoldBacklogIncrement);
     return action;
   }
   return finish_hold(skb, hold->gate, hold_ifindex, skb->ifindex & 0xffff);
@@ -282,8 +282,8 @@ inline bool is_from_unattached_port(const __sk_buff* skb, State& state,
   if (source == nullptr || source->mac != 0) {
     return false;
   }
-  volatile uint64_t* gate = find_new_port_gate(origin->slot);
-  return gate != nullptr && (*gate & kGateClosed) != 0;
+  volatile uint64_t* gate = find_new_port_hold(origin->slot);
+  return gate != nullptr && (*gate & kHoldActive) != 0;
 }
 
 /// Holds one of the bridge's copies.

@@ -8,10 +8,10 @@ namespace overlay::bridge::bpf {
 
 /// If this returns true, the caller must call finish_hold().
 inline bool begin_hold(volatile uint64_t& gate) {
-  if ((__sync_fetch_and_add(&gate, kGateIncrement + kGateBacklogIncrement) & kGateClosed) != 0) {
+  if ((__sync_fetch_and_add(&gate, kHoldIncrement + kHoldBacklogIncrement) & kHoldActive) != 0) {
     return true;
   }
-  __sync_fetch_and_add(&gate, -kGateBacklogIncrement);
+  __sync_fetch_and_add(&gate, -kHoldBacklogIncrement);
   return false;
 }
 
@@ -21,7 +21,7 @@ inline int finish_hold(__sk_buff* skb, volatile uint64_t& gate, uint32_t hold_if
   if (push_vlan(skb, swap_big_endian(kEtherTypeVlan), tag) == 0) {
     send_clone(skb, hold_ifindex);
   }
-  __sync_fetch_and_add(&gate, -kGateBacklogIncrement);
+  __sync_fetch_and_add(&gate, -kHoldBacklogIncrement);
   return kDrop;
 }
 
@@ -31,8 +31,8 @@ inline uint32_t find_hold_device(HoldDeviceIndex index) {
   return ifindex != nullptr ? *ifindex : 0;
 }
 
-inline volatile uint64_t* find_new_port_gate(uint32_t slot_index) {
-  NewPortGates* gates = find_value(new_port_map, 0);
+inline volatile uint64_t* find_new_port_hold(uint32_t slot_index) {
+  NewPortHolds* gates = find_value(new_port_map, 0);
   return gates != nullptr ? &gates->gates[slot_index & kSlotMask] : nullptr;
 }
 
@@ -46,19 +46,19 @@ inline bool push_inner_port_tags(__sk_buff* skb, uint32_t port_ifindex, uint32_t
 /// Returns kContinue unless the frame has to wait for the identification of its port, or behind
 /// those that do.
 inline int hold_if_new_port(__sk_buff* skb, uint32_t slot_index, uint32_t vni) {
-  volatile uint64_t* gate = find_new_port_gate(slot_index);
+  volatile uint64_t* gate = find_new_port_hold(slot_index);
   if (gate == nullptr) {
     return kContinue;
   }
   if (skb->mark == kNewPortMark) {
     skb->mark = 0;
-    if (*gate >= kGateBacklogIncrement) {
-      __sync_fetch_and_add(gate, -kGateBacklogIncrement);
+    if (*gate >= kHoldBacklogIncrement) {
+      __sync_fetch_and_add(gate, -kHoldBacklogIncrement);
     }
     return kContinue;
   }
   const uint32_t hold_ifindex =
-      (*gate & kGateClosed) != 0 ? find_hold_device(kNewPortHoldDevice) : 0;
+      (*gate & kHoldActive) != 0 ? find_hold_device(kNewPortHoldDevice) : 0;
   if (hold_ifindex == 0 || !begin_hold(*gate)) {
     return kContinue;
   }
@@ -75,12 +75,12 @@ inline int return_to_held_port(__sk_buff* skb, uint32_t port_ifindex) {
 
 inline int return_to_new_port(__sk_buff* skb) {
   const uint32_t slot_index = skb->vlan_tci & kSlotMask;
-  volatile uint64_t* gate = find_new_port_gate(slot_index);
+  volatile uint64_t* gate = find_new_port_hold(slot_index);
   if (gate == nullptr || skb->vlan_present == 0 || pop_vlan(skb) != 0) {
     return kDrop;
   }
   skb->mark = kNewPortMark;
-  __sync_fetch_and_add(gate, kGateBacklogIncrement);
+  __sync_fetch_and_add(gate, kHoldBacklogIncrement);
   return return_to_device(slot_index);
 }
 

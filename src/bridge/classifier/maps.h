@@ -43,8 +43,8 @@ extern "C" {
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, ReceiverSets, 1, BPF_F_MMAPABLE>
     receiver_map;
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, PortHold, 1, BPF_F_MMAPABLE>
-    port_gate_map;
-[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, NewPortGates, 1, BPF_F_MMAPABLE>
+    port_hold_map;
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, NewPortHolds, 1, BPF_F_MMAPABLE>
     new_port_map;
 /// Linux removes an entry with its device, which vanishes with overlayd's process.
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_DEVMAP, HoldDeviceIndex, uint32_t, kHoldDeviceCount, 0>

@@ -36,10 +36,10 @@ inline constexpr uint32_t kToNewQdiscFlag = 0x4000;
 inline constexpr uint32_t kOwnerChangeFlag = 0x8000;
 
 /// A hand-back must not flush overlayd while packets for it are in the segmenter. Their count is in
-/// the gate of kUnknownDestination, in units of kGateIncrement, so that gate never closes.
+/// the gate of kUnknownDestination, in units of kHoldIncrement, so that gate never closes.
 inline void count_segmenter_packets(int64_t packet_count) {
   if (volatile Destination* entry = find_value(gate_map, kUnknownDestination)) {
-    __sync_fetch_and_add(&entry->gate, packet_count * kGateIncrement);
+    __sync_fetch_and_add(&entry->gate, packet_count * kHoldIncrement);
   }
 }
 
@@ -52,7 +52,7 @@ inline uint32_t find_owner_hold_device() {
 /// Returns true if the hold device has got a copy of the packet, which the caller must drop.
 inline bool hold_if_closed(__sk_buff* skb, volatile uint64_t& gate, uint32_t gate_index,
                            uint32_t return_tag) {
-  const uint32_t hold_ifindex = (gate & kGateClosed) != 0 ? find_owner_hold_device() : 0;
+  const uint32_t hold_ifindex = (gate & kHoldActive) != 0 ? find_owner_hold_device() : 0;
   if (hold_ifindex == 0 || !begin_hold(gate)) {
     return false;
   }
@@ -74,10 +74,10 @@ inline bool consume_released_mark(__sk_buff* skb) {
 /// call: the gate closes before the owner changes.
 inline bool hold_received_packet(__sk_buff* skb, State& state, uint32_t slot_index) {
   if (consume_released_mark(skb)) {
-    __sync_fetch_and_add(&state.gate, -kGateBacklogIncrement);
+    __sync_fetch_and_add(&state.gate, -kHoldBacklogIncrement);
     return false;
   }
-  return hold_if_closed(skb, state.gate, kHostGateIndex, slot_index);
+  return hold_if_closed(skb, state.gate, kHostHoldIndex, slot_index);
 }
 
 inline uint32_t find_destination(uint32_t vni, MacAddress mac) {
@@ -128,7 +128,7 @@ inline int hold_or_transmit(__sk_buff* skb, State& state) {
     return kDrop;
   }
   skb->mark = 0;
-  return hold_if_closed(skb, state.gate, kHostGateIndex, kToNewQdiscFlag)
+  return hold_if_closed(skb, state.gate, kHostHoldIndex, kToNewQdiscFlag)
              ? kDrop
              : redirect_packet(hold_device->tunnel_ifindex, 0);
 }
@@ -152,7 +152,7 @@ inline int release_packet(__sk_buff* skb, State& state, const SteeringDevice& ho
   if ((tag & kToTunnelFlag) != 0) {
     return redirect_packet(slot->tunnel_ifindex, 0);
   }
-  __sync_fetch_and_add(&state.gate, kGateBacklogIncrement);
+  __sync_fetch_and_add(&state.gate, kHoldBacklogIncrement);
   return redirect_packet(slot->ifindex, BPF_F_INGRESS);
 }
 

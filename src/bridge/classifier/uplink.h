@@ -3,7 +3,7 @@
 
 #include "bridge/classifier/owner_change.h"
 #include "bridge/uplink_verdict.h"
-#include "wire/arrival_epoch.h"
+#include "wire/arrival_phase.h"
 
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
@@ -58,8 +58,8 @@ inline uint32_t select_segmenter_mark(const __sk_buff* skb, State& state, uint16
 }
 
 /// `ip` is the outer IPv4 header, and `tunnel` the UDP and VXLAN headers. Only a packet whose
-/// source has reached overlayd before gets an arrival epoch, because NAT may give another to a
-/// different receiver. A peer's first packet follows none, so it needs no epoch.
+/// source has reached overlayd before gets an arrival phase, because NAT may give another to a
+/// different receiver. A peer's first packet follows none, so it needs no phase.
 inline int send_to_daemon(__sk_buff* skb, State& state, uint32_t udp_offset, const uint8_t* ip,
                           const uint8_t* tunnel) {
   skb->tc_index = kVerdictDaemon;
@@ -70,13 +70,13 @@ inline int send_to_daemon(__sk_buff* skb, State& state, uint32_t udp_offset, con
   }
   if (const SteeringOwner owner = get_sending_owner(tunnel);
       owner != *previous && !is_control_message(tunnel)) {
-    // The count is first, so that a CPU that sees the new owner also sees the new epoch.
+    // The count is first, so that a CPU that sees the new owner also sees the new phase.
     __sync_fetch_and_add(&state.peer_change_count, 1);
     set_value(peer_map, peer, owner);
   }
   const auto old_word = load_big_endian<uint32_t>(tunnel + kUdpHeaderSize);
-  const auto word = swap_big_endian<uint32_t>((old_word & ~kArrivalEpochMask) |
-                                              make_arrival_epoch(state.peer_change_count));
+  const auto word = swap_big_endian<uint32_t>((old_word & ~kArrivalPhaseMask) |
+                                              make_arrival_phase(state.peer_change_count));
   replace_l4_checksum(skb, udp_offset + 6, swap_big_endian(old_word), word,
                       BPF_F_MARK_MANGLED_0 | sizeof word);
   store_bytes(skb, udp_offset + kUdpHeaderSize, &word, sizeof word, 0);

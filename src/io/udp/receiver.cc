@@ -55,14 +55,14 @@ void Receiver::suspend_filter() const {
 }
 
 bool Receiver::is_in_arrival_order(wire::Bytes payload, bool is_oldest) {
-  const uint32_t epoch =
+  const uint32_t phase =
       payload.size() < sizeof(uint32_t)
-          ? wire::kNoArrivalEpoch
-          : wire::load_big_endian<uint32_t>(payload.data()) & wire::kArrivalEpochMask;
+          ? wire::kNoArrivalPhase
+          : wire::load_big_endian<uint32_t>(payload.data()) & wire::kArrivalPhaseMask;
   if (!is_oldest) {
-    return arrival_order_->is_open(epoch);
+    return arrival_order_->is_open(phase);
   }
-  const bool is_open = arrival_order_->try_open_epoch(worker_index_, epoch);
+  const bool is_open = arrival_order_->try_open_phase(worker_index_, phase);
   if (!is_open) {
     std::this_thread::yield();  // The other worker may need this CPU.
   }

@@ -1,0 +1,140 @@
+// The hosts and agents that are connected to this replica: their admission, their reports and what
+// they are sent. Used from the replica's decision thread, except for find_stream().
+#pragma once
+
+#include "controller/fleet_state.h"
+#include "controller/membership/host_directory.h"
+#include "controller/membership/update_queue.h"
+#include "controller/membership/update_sender.h"
+#include "inventory/table_encoder.h"
+#include "store/ephemeral_store.h"
+
+namespace overlay::controller {
+
+class HostSessions {
+ public:
+  using Streams = std::vector<std::shared_ptr<HostStream>>;
+
+  explicit HostSessions(const HostDirectory& directory) : directory_(directory) {}
+
+  /// Takes the latest status of these hosts, or drops their closed sessions. Returns whether one
+  /// has confirmed its assignment.
+  bool collect_reports(const FleetState& state, const std::vector<std::string>& host_names);
+  /// Call on every tick. Also collects every report.
+  void close_silent_streams(const FleetState& state);
+  /// Call when an assignment or a process may have changed.
+  void on_hosts_changed() { needs_full_update_ = true; }
+
+  /// Call once the decision that joined `stream` has committed.
+  void admit(std::shared_ptr<HostStream> stream, int64_t join_order);
+
+  /// Records confirmations, and readbacks after a restore.
+  void decide_reports(Decision& decision) const;
+  /// What `host_name` reports of `vm`, if its session is here and it has applied `revision`.
+  schema::MoveProgress get_move_progress(const std::string& host_name, const schema::Vm& vm,
+                                         uint64_t revision) const;
+
+  struct Acknowledgement {
+    std::string host_name;
+    uint64_t revision = 0;
+    bool is_single_run = false;
+  };
+  /// The latest report of each host that has an agent here.
+  std::vector<Acknowledgement> list_acknowledgements() const;
+
+  /// By host name. The state must have been read from etcd after they arrived. send_updates()
+  /// answers each once its host has been sent that state.
+  void add_table_queries(const std::map<std::string, uint64_t>& queries) {
+    for (const auto& [name, nonce] : queries) {
+      table_queries_[name] = nonce;
+    }
+  }
+
+  /// Takes `dirty_keys`, and starts to bring every host up to `state`, which must be committed.
+  void send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys);
+  /// True while send_updates() has further work even without dirty keys.
+  bool has_unsent_updates() const {
+    return !queue_.is_empty() || !unwitnessed_hosts_.empty() || !stale_witnesses_.empty();
+  }
+  /// Call after send_updates().
+  void publish_presence(store::EphemeralStore& ephemeral_store);
+  void publish_telemetry(store::EphemeralStore& ephemeral_store);
+  /// Must be called before the state is replaced as a whole.
+  void close_all(const grpc::Status& status);
+
+  /// Thread-safe. Null if the host is not connected to this replica.
+  std::shared_ptr<HostStream> find_stream(const std::string& host_name) const;
+
+ private:
+  struct Session {
+    std::shared_ptr<HostStream> stream;
+    int64_t join_order = 0;
+    uint64_t number = 0;
+    schema::HostStatus status;
+    schema::Assignment sent_assignment;
+    /// Of the last update that changed the host's own tables. 0: no snapshot has been sent.
+    uint64_t sent_revision = 0;
+    inventory::SentKeys sent_keys;
+    /// The next update is sent even if it has nothing but the revision.
+    bool needs_revision = false;
+    bool has_sent_version = false;
+    /// The last telemetry had a pair that fell back or is unreachable.
+    bool has_failures = false;
+    /// The received count at the last tick, and the ticks since it changed.
+    uint64_t idle_received_count = 0;
+    uint32_t idle_tick_count = 0;
+  };
+
+  /// By get_session_key().
+  using Sessions = std::map<std::string, Session>;
+
+  bool collect_report(const FleetState& state, Sessions::iterator entry);
+  void erase_session(Sessions::iterator entry);
+  Sessions::iterator find_session(const FleetState& state, uint32_t address);
+  /// Only a host that holds a revision can reveal that a restore has lost it.
+  void select_revision_holders();
+  /// Whether any of `addresses` is connected to any replica.
+  bool has_connected_host(const FleetState& state, const inventory::AddressSet& addresses) const;
+  /// Encodes as many updates as `sender_` takes.
+  void send_queued_updates(const FleetState& state);
+  bool is_queued(uint32_t address) const {
+    return queue_.get_dirty_keys().affected_hosts.contains(address);
+  }
+  void clear_queues();
+  void answer_table_queries();
+  void update_host(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
+                   uint32_t address);
+  void send_update(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
+                   Session& session);
+  void update_lag(const Session& session);
+  void mark_presence_dirty(const std::string& host_name);
+
+  const HostDirectory& directory_;
+  /// Held to change the set of sessions, and by find_stream().
+  mutable std::mutex mutex_;
+  Sessions sessions_;
+  uint64_t session_count_ = 0;
+  /// By session number.
+  std::map<uint64_t, schema::LaggingHost> lagging_hosts_;
+  /// Hosts other than those of the dirty keys may need an update.
+  bool needs_full_update_ = true;
+  /// The hosts that a revision affects are absent, or one has disconnected before saving it.
+  bool needs_revision_holders_ = false;
+  uint64_t published_revision_ = 0;
+  /// The changes up to this revision have been passed to `queue_`.
+  uint64_t queued_revision_ = 0;
+  UpdateQueue queue_;
+  UpdateSender sender_;
+  /// The hosts whose witnesses may lack their latest revision.
+  inventory::AddressSet unwitnessed_hosts_;
+  std::vector<uint32_t> stale_witnesses_;
+  Clock::time_point next_witness_time_;
+  /// Kept for one revision, so that hosts that join one after another share its cache.
+  std::optional<inventory::TableEncoder> encoder_;
+  uint64_t encoder_revision_ = 0;
+  std::map<std::string, uint64_t> table_queries_;
+  std::set<size_t> dirty_shards_;
+  std::vector<std::string> departed_hosts_;
+};
+
+}  // namespace overlay::controller

@@ -1,0 +1,63 @@
+#include "controller/membership/supported_releases.h"
+
+#include <fmt/format.h>
+
+#include "inventory/request_error.h"
+
+namespace overlay::controller {
+namespace {
+
+std::string get_user_agent(const grpc::ServerContext& context) {
+  const auto entry = context.client_metadata().find("user-agent");
+  return entry == context.client_metadata().end()
+             ? std::string()
+             : std::string(entry->second.begin(), entry->second.end());
+}
+
+bool is_cpp_client(const grpc::ServerContext& context) {
+  return get_user_agent(context).starts_with("grpc-c++/");
+}
+
+}  // namespace
+
+std::string describe_host_refusal(const std::string& software_version) {
+  if (!software_version.starts_with("0.2.") && !software_version.starts_with("0.3.")) {
+    return {};
+  }
+  return fmt::format("overlayd {} is refused by controllers of release " OVERLAY_VERSION
+                     "; upgrade it to 0.4.0",
+                     software_version);
+}
+
+// Clients in other languages have never had to set `knows_all_settings`.
+void check_client_release(const grpc::ServerContext& context,
+                          const schema::v1::ChangeRequest& request) {
+  if (request.edit().has_replace() && !request.knows_all_settings() && is_cpp_client(context)) {
+    throw inventory::RequestError(
+        inventory::RequestError::kRefused,
+        "overlayctl 0.2.0 and 0.3.0 are refused; upgrade it to 0.4.0 or later (another C++ client "
+        "must set knows_all_settings)");
+  }
+}
+
+// Later releases add their version to the user agent.
+void check_omitted_settings(const grpc::ServerContext& context,
+                            const inventory::Inventory& inventory,
+                            const schema::InventorySpec& spec) {
+  if (!is_cpp_client(context) || get_user_agent(context).find(" overlay/") != std::string::npos) {
+    return;
+  }
+  for (const schema::Network& network : spec.networks()) {
+    const inventory::NetworkEntry* current = inventory.find_network(network.vni());
+    if (current != nullptr && current->network.loss_repair() && !network.loss_repair()) {
+      throw inventory::RequestError(
+          inventory::RequestError::kRefused,
+          fmt::format("network '{}' has loss_repair, which overlayctl 0.4.0 would erase; export "
+                      "and apply with release " OVERLAY_VERSION
+                      " (another C++ client must first turn it off with set_loss_repair)",
+                      current->network.name()));
+    }
+  }
+}
+
+}  // namespace overlay::controller

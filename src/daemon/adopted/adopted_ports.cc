@@ -1,0 +1,641 @@
+#include "daemon/adopted/adopted_ports.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <ctime>
+
+#include "bridge/uplink_offloads.h"
+#include "protocol/stage.h"
+
+namespace overlay::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// While a guest's next frame may identify its port.
+constexpr protocol::Duration kEvidencePollInterval = 20ms;
+constexpr protocol::Duration kRetryInterval = 200ms;
+/// For the changes that cause no link event, such as a detached program or a flushed entry.
+constexpr protocol::Duration kVerificationInterval = 1s;
+/// On a host with many ports, the interval is this many times the CPU time of one verification.
+constexpr int kVerificationIntervalFactor = 20;
+constexpr size_t kMaxReportedProblemCount = 16;
+
+std::chrono::nanoseconds get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+bridge::GuestLocation get_location(const schema::Vm& vm, wire::Ipv4Address address) {
+  if (vm.host_address() == address) {
+    return bridge::kLocal;
+  }
+  return vm.next_host_address() == address ? bridge::kArriving : bridge::kRemote;
+}
+
+std::multiset<uint64_t> list_macs(const TableSet& tables, uint32_t vni) {
+  std::multiset<uint64_t> macs;
+  const auto& vms = tables.get_vms();
+  for (auto vm = vms.lower_bound({vni, 0}); vm != vms.end() && vm->first.first == vni; ++vm) {
+    macs.insert(vm->second.mac());
+    macs.insert(vm->second.extra_macs().begin(), vm->second.extra_macs().end());
+  }
+  return macs;
+}
+
+/// The tables lack the uplinks of a host that release 0.4.0 has adopted, or that an inventory file
+/// has restored. If the device with the host's `address` receives nothing, the routes to the other
+/// hosts replace them.
+std::vector<int> select_uplinks(const bridge::AdoptionRecord& record,
+                                std::span<const bridge::Link> links, wire::Ipv4Address address,
+                                const TableSet& tables, std::vector<std::string>& problems) {
+  const bridge::Link* holder = bridge::find_address_holder(links, address);
+  if (!record.uplink_names.empty() || holder == nullptr ||
+      bridge::can_receive_packets(*holder, links)) {
+    return record.find_uplinks(links, address, problems);
+  }
+  std::set<uint32_t> peers;
+  for (const auto& [key, vm] : tables.get_vms()) {
+    peers.insert({vm.host_address(), vm.next_host_address()});
+  }
+  peers.erase(0);
+  peers.erase(address);
+  std::vector<int> ifindexes = bridge::list_routed_uplinks(links, peers);
+  if (ifindexes.empty() && !peers.empty()) {
+    problems.push_back(fmt::format(
+        "{} receives no packets, and no Ethernet device has a route to another host; name each "
+        "device that receives VXLAN with `overlay-adopt take-over --uplink`",
+        holder->name));
+  }
+  return ifindexes;
+}
+
+/// The packets that miss the classifier reach overlayd, but it cannot split those that GRO has
+/// merged.
+void attach_late_uplinks(bridge::Steering& steering, std::span<const bridge::Link> links,
+                         const bridge::SocketRedirect& redirect,
+                         std::vector<std::string>& problems) {
+  const std::map<int, bridge::SteeringDevice> devices = steering.list_devices();
+  for (const int ifindex : redirect.list_unclassified_devices()) {
+    const bridge::Link* link = find_link(links, ifindex);
+    if (link == nullptr || link->name == "lo" || devices.contains(ifindex)) {
+      continue;
+    }
+    if (link->mac == 0) {
+      problems.push_back(fmt::format(
+          "VXLAN arrives on {}, which is not an Ethernet device, so the packets that GRO merges "
+          "there are lost; route it through an Ethernet device",
+          link->name));
+      continue;
+    }
+    spdlog::info("VXLAN arrives on {}, which is now an uplink", link->name);
+    steering.attach_uplink(ifindex);
+  }
+}
+
+void attach_shapers(bridge::Steering& steering, std::span<const bridge::Link> links) {
+  for (const auto& [ifindex, device] : steering.list_devices()) {
+    if (device.role == bridge::kRoleShaper && find_link(links, ifindex) == nullptr) {
+      steering.forget_device(ifindex);
+    }
+  }
+  for (const bridge::Link& link : links) {
+    if (link.kind == "ifb" && link.master_ifindex == 0) {
+      steering.attach_device(link.ifindex, {.role = bridge::kRoleShaper});
+    }
+  }
+}
+
+}  // namespace
+
+AdoptedPorts::Classifier::Classifier(bridge::Steering steering, AdoptedPorts& owner)
+    : steering(std::move(steering)),
+      leaving_guests(owner.loop_, owner.host_, netlink, owner.config_.runtime_directory),
+      shared_addresses(owner.loop_, netlink, this->steering),
+      watch(owner.loop_.watch_descriptor(monitor.get_descriptor(), [this, &owner] {
+        owner.needs_links_ |= monitor.consume_changes();
+        owner.needs_update_ = true;
+        owner.timer_.start({});
+      })) {}
+
+AdoptedPorts::AdoptedPorts(const Config& config, EventLoop& loop, HostResources& host,
+                           std::function<bool()> is_paused)
+    : config_(config),
+      loop_(loop),
+      host_(host),
+      is_paused_(std::move(is_paused)),
+      timer_(loop, [this] { handle_timer(); }),
+      verification_timer_(loop, [this] { verify_kernel_state(); }) {
+  // A host that is not live yet needs the classifier on its uplinks in order to hear its peers.
+  needs_update_ = true;
+  timer_.start({});
+  verification_timer_.start(kVerificationInterval);
+}
+
+void AdoptedPorts::set_uplink(const io::Uplink& uplink) {
+  vxlan_socket_ = uplink.get_vxlan_socket();
+  try {
+    if (needs_classifier_) {
+      open_classifier();
+    }
+    update_redirect();
+  } catch (const std::runtime_error&) {
+    // The pending or periodic update_ports() fails in the same way, and reports it.
+    needs_links_ = true;
+  }
+}
+
+void AdoptedPorts::update_redirect() {
+  if (!classifier_ || vxlan_socket_ < 0) {
+    redirect_.reset();
+  } else if (!redirect_ ||
+             !redirect_->sockets.has_arguments(classifier_->steering, vxlan_socket_)) {
+    bridge::SocketRedirect sockets(classifier_->steering, vxlan_socket_);
+    io::Poller::Watch watch = loop_.watch_descriptor(sockets.get_descriptor(), [this] {
+      redirect_->sockets.discard_notifications();
+      needs_links_ = needs_update_ = true;
+      timer_.start({});
+    });
+    redirect_ = std::make_unique<Redirect>(Redirect{std::move(sockets), std::move(watch)});
+  }
+}
+
+void AdoptedPorts::open_classifier() {
+  load_record();
+  const auto* uplink = std::get_if<io::UdpUplinkConfig>(&config_.uplink.device);
+  std::optional<bridge::Steering> steering;
+  bool is_new = false;
+  // With the standard port, no kernel VXLAN device can be up. A build without VXLAN needs no other,
+  // but must still keep VXLAN packets from those devices.
+  uint16_t receive_port = uplink != nullptr ? uplink->vxlan_receive_port : bridge::kVxlanUdpPort;
+  if (uplink != nullptr && receive_port == bridge::kVxlanUdpPort && (record_ || should_adopt()) &&
+      !wire::has_format(config_.uplink.formats, wire::kOldFormat)) {
+    constexpr uint16_t kDiscardPort = 9;
+    receive_port = kDiscardPort;
+  }
+  if (receive_port != bridge::kVxlanUdpPort) {
+    steering = bridge::Steering::find_classifier();
+    is_new = !steering && (record_ || should_adopt());
+    if (is_new) {
+      spdlog::info("adopting the host again");
+      if (const schema::Adoption* adoption = record_ ? nullptr : find_stored_adoption()) {
+        record_ = {
+            .uplink_names = {adoption->uplink_names().begin(), adoption->uplink_names().end()},
+            .hook_type =
+                adoption->uses_clsact() ? bridge::HookType::kClsact : bridge::HookType::kTcx};
+      }
+      bridge::Netlink netlink;
+      steering = bridge::Steering::install_classifier(
+          netlink, {record_.value_or(bridge::AdoptionRecord()).hook_type, config_.uplink.address,
+                    receive_port, bridge::kOwnerDaemon});
+    }
+  }
+  classifier_.reset();
+  if (steering) {
+    steering->get_state().host_address = config_.uplink.address;
+    steering->get_state().receive_port = receive_port;
+    classifier_ = std::make_unique<Classifier>(*std::move(steering), *this);
+    classifier_->is_new = is_new;
+    if (record_) {
+      classifier_->binder.get_other_bridges().import_bridge_names(record_->foreign_bridge_names);
+    }
+  }
+  if (!classifier_) {
+    redirect_.reset();
+  }
+  needs_classifier_ = false;
+  needs_links_ = true;
+}
+
+/// No failure here may keep the classifier from being opened.
+void AdoptedPorts::load_record() {
+  record_.reset();
+  try {
+    record_ = bridge::load_adoption_record(config_.state_directory);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot read the adoption record: {}", error.what());
+  }
+  try {
+    bridge::link_adoption_record(config_.runtime_directory, config_.state_directory);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot link the adoption record: {}", error.what());
+  }
+}
+
+bool AdoptedPorts::is_managed() const {
+  return host_.data_plane && !host_.state.get_tables().is_unmanaged(config_.uplink.address);
+}
+
+bool AdoptedPorts::needs_redirect() const {
+  const auto* uplink = std::get_if<io::UdpUplinkConfig>(&config_.uplink.device);
+  const std::optional<schema::Assignment>& assignment = host_.state.get_assignment();
+  return uplink != nullptr && uplink->vxlan_receive_port != bridge::kVxlanUdpPort && assignment &&
+         wire::has_format(
+             protocol::kStageInfo.at(assignment->stage()).accepted_formats & config_.uplink.formats,
+             wire::kOldFormat) &&
+         is_managed() && !host_.data_plane->get_ports().get_entries().empty();
+}
+
+std::vector<std::string> AdoptedPorts::list_adopted_vms() const {
+  std::vector<std::string> names;
+  if (is_managed()) {
+    for (const auto& [key, entry] : host_.data_plane->get_ports().get_entries()) {
+      if (entry.vm.port_type() == schema::PORT_TYPE_ADOPTED) {
+        names.push_back(entry.vm.name());
+      }
+    }
+  }
+  return names;
+}
+
+const schema::Adoption* AdoptedPorts::find_stored_adoption() const {
+  return host_.state.get_tables().find_adoption(config_.uplink.address);
+}
+
+bool AdoptedPorts::should_adopt() const {
+  // Saved tables may predate a hand-back during which overlayd was stopped.
+  return host_.state.has_rejoined() && !has_seen_hand_back_ &&
+         ((is_managed() && find_stored_adoption() != nullptr) || !list_adopted_vms().empty());
+}
+
+/// take-over saves the record before the host becomes managed, and hand-back removes it after the
+/// kernel has become the owner.
+void AdoptedPorts::restore_record(Classifier& classifier) {
+  if (classifier.steering.get_owner() != bridge::kOwnerDaemon || !is_managed()) {
+    return;
+  }
+  const std::optional<bridge::AdoptionRecord> previous_record = record_;
+  load_record();
+  if (record_) {
+    return;
+  }
+  bridge::AdoptionRecord record = {
+      .hook_type = static_cast<bridge::HookType>(classifier.steering.get_state().hook_type)};
+  const bridge::Link* holder =
+      bridge::find_address_holder(classifier.links, config_.uplink.address);
+  bool has_other_uplink = false;
+  for (const auto& [ifindex, device] : classifier.steering.list_devices()) {
+    if (const bridge::Link* link = find_link(classifier.links, ifindex);
+        link != nullptr && device.role == bridge::kRoleUplink) {
+      record.uplink_names.push_back(link->name);
+      has_other_uplink |= link != holder;
+    }
+  }
+  // A new classifier has only the uplinks whose routes exist so far.
+  if (!has_other_uplink || classifier.is_new) {
+    record.uplink_names.clear();
+  }
+  record_ = previous_record.value_or(record);
+  bridge::save_adoption_record(config_.state_directory, *record_);
+}
+
+void AdoptedPorts::save_bridge_names(Classifier& classifier) {
+  if (!record_ || classifier.steering.get_owner() != bridge::kOwnerDaemon) {
+    return;
+  }
+  std::map<uint32_t, std::string> names = record_->bridge_names;
+  for (const bridge::VxlanNetwork& network : bridge::find_vxlan_networks(classifier.links, {})) {
+    std::erase_if(names, [&](const auto& entry) { return entry.second == network.bridge.name; });
+    // JSON takes only UTF-8, and a device's name can have any bytes.
+    if (std::ranges::all_of(network.bridge.name, absl::ascii_isascii)) {
+      names[network.vni] = network.bridge.name;
+    }
+  }
+  if (std::exchange(record_->bridge_names, names) == names) {
+    return;
+  }
+  // overlay-adopt may have changed the file since `record_` was read.
+  if (auto record = bridge::load_adoption_record(config_.state_directory)) {
+    record->bridge_names = std::move(names);
+    bridge::save_adoption_record(config_.state_directory, *record);
+  }
+}
+
+void AdoptedPorts::refresh_links(Classifier& classifier) {
+  needs_links_ |= classifier.monitor.consume_changes();
+  if (!needs_links_) {
+    return;
+  }
+  classifier.links = classifier.netlink.list_links();
+  classifier.binder.invalidate_cache();
+  classifier.host_problems.clear();
+  // None of these may keep the guests' ports from being bound.
+  const auto record_failure = [&](std::string_view operation, const auto& step) {
+    try {
+      step();
+    } catch (const std::runtime_error& error) {
+      classifier.host_problems.push_back(fmt::format("cannot {}: {}", operation, error.what()));
+    }
+  };
+  bridge::Steering& steering = classifier.steering;
+  record_failure("update the classifier", [&] {
+    // First, because the programs of release 0.4.0 need no redirect.
+    update_redirect();
+    steering.update_programs(classifier.netlink);
+  });
+  record_failure("restore the segmenter",
+                 [&] { steering.restore_segmenter(classifier.netlink, classifier.links); });
+  record_failure("attach the uplinks", [&] { attach_uplinks(classifier); });
+  record_failure("turn off rx-gro-list", [&] {
+    for (const auto& [ifindex, device] : steering.list_devices()) {
+      const bridge::Link* link =
+          device.role == bridge::kRoleUplink ? find_link(classifier.links, ifindex) : nullptr;
+      if (link != nullptr) {
+        bridge::turn_off_gro_lists(classifier.links, *link);
+      }
+    }
+  });
+  record_failure("attach the ifb devices", [&] { attach_shapers(steering, classifier.links); });
+  if (!classifier.has_movable_entries && steering.get_owner() == bridge::kOwnerDaemon) {
+    record_failure("change the forwarding entries", [&] {
+      bridge::make_tunnel_entries_movable(classifier.netlink, classifier.links);
+      classifier.has_movable_entries = true;
+    });
+  }
+  record_failure("save the adoption record", [&] {
+    restore_record(classifier);
+    save_bridge_names(classifier);
+  });
+  needs_links_ = false;
+}
+
+void AdoptedPorts::attach_uplinks(Classifier& classifier) {
+  bridge::Steering& steering = classifier.steering;
+  std::set<int> ifindexes;
+  for (const auto& [ifindex, device] : steering.list_devices()) {
+    if (device.role == bridge::kRoleUplink && find_link(classifier.links, ifindex) != nullptr) {
+      ifindexes.insert(ifindex);
+    }
+  }
+  // Without a record, take-over has chosen the uplinks, or a new classifier has none yet.
+  if (record_ || (ifindexes.empty() && steering.get_owner() == bridge::kOwnerDaemon)) {
+    const std::vector<int> current =
+        select_uplinks(record_.value_or(bridge::AdoptionRecord()), classifier.links,
+                       config_.uplink.address, host_.state.get_tables(), classifier.host_problems);
+    ifindexes.insert(current.begin(), current.end());
+  }
+  for (const int ifindex : ifindexes) {
+    steering.attach_uplink(ifindex);
+  }
+  if (redirect_) {
+    attach_late_uplinks(steering, classifier.links, redirect_->sockets, classifier.host_problems);
+  }
+}
+
+bridge::AdoptedNetworks AdoptedPorts::collect_networks() const {
+  bridge::AdoptedNetworks networks;
+  const TableSet& tables = host_.state.get_tables();
+  for (const auto& [key, entry] : host_.data_plane->get_ports().get_entries()) {
+    const auto vm = tables.get_vms().find({key.vni, key.mac});
+    const auto network = tables.get_networks().find(key.vni);
+    if (entry.vm.port_type() != schema::PORT_TYPE_ADOPTED || vm == tables.get_vms().end() ||
+        network == tables.get_networks().end()) {
+      continue;
+    }
+    const auto [adopted, is_new] = networks.try_emplace(key.vni);
+    if (is_new) {
+      adopted->second.policy = datapath::Policy(network->second);
+      if (record_ && record_->bridge_names.contains(key.vni)) {
+        adopted->second.bridge_name = record_->bridge_names.at(key.vni);
+      }
+    }
+    adopted->second.vms_by_mac[key.mac] = {
+        .interface = vm->second.interface(),
+        .relay_name = entry.port->get_interface_name(),
+        .location = get_location(vm->second, config_.uplink.address),
+        .is_armed = vm->second.next_host_address() != 0,
+        .tags = {vm->second.tags().begin(), vm->second.tags().end()},
+        .extra_macs = {vm->second.extra_macs().begin(), vm->second.extra_macs().end()},
+        .is_gateway = vm->second.is_gateway()};
+    if ((vm->second.is_gateway() || !vm->second.extra_macs().empty()) &&
+        adopted->second.listed_macs.empty()) {
+      adopted->second.listed_macs = list_macs(tables, key.vni);
+    }
+  }
+  return networks;
+}
+
+std::optional<std::string> AdoptedPorts::prepare_new_port_hold(Classifier& classifier) {
+  auto inherited_state = std::exchange(host_.inherited_port_hold, std::nullopt);
+  if (classifier.steering.get_owner() != bridge::kOwnerDaemon) {
+    classifier.new_port_hold.reset();
+    return std::nullopt;
+  }
+  try {
+    if (!classifier.new_port_hold) {
+      classifier.new_port_hold =
+          inherited_state
+              ? std::make_shared<bridge::NewPortHold>(classifier.steering,
+                                                      *std::move(inherited_state))
+              : std::make_shared<bridge::NewPortHold>(classifier.netlink, classifier.steering);
+      host_.new_port_hold = classifier.new_port_hold;
+    }
+    classifier.new_port_hold->prepare_slots();
+    return std::nullopt;
+  } catch (const std::runtime_error& error) {
+    // If the device was deleted, the next call creates another.
+    classifier.new_port_hold.reset();
+    return fmt::format("cannot hold the frames of new ports: {}", error.what());
+  }
+}
+
+void AdoptedPorts::bind_ports(Classifier& classifier,
+                              std::span<const bridge::FdbEntry> fdb_entries) {
+  std::vector<std::string> problems = classifier.host_problems;
+  classifier.binder.get_other_bridges().set_vms_known(host_.data_plane != nullptr);
+  // A restarted process leaves the ports as they are until it knows its VMs.
+  if (host_.data_plane) {
+    if (std::optional<std::string> problem = prepare_new_port_hold(classifier)) {
+      problems.push_back(*std::move(problem));
+    }
+    // Last, because these frames can show a guest's arrival, for which its port needs a long queue.
+    const absl::Cleanup release = [&] {
+      if (classifier.new_port_hold) {
+        classifier.new_port_hold->release_frames();
+      }
+    };
+    std::unique_lock update_lock = host_.data_plane->get_ports().get_guests().begin_update();
+    std::ranges::move(
+        classifier.binder.bind_ports(classifier.links, collect_networks(), fdb_entries),
+        std::back_inserter(problems));
+    publish_slots();
+    update_lock.unlock();
+    classifier.shared_addresses.set_addresses(classifier.binder.get_addresses(),
+                                              host_.data_plane->get_address_owners());
+    std::ranges::move(
+        classifier.leaving_guests.follow_tables(classifier.steering, classifier.links),
+        std::back_inserter(problems));
+  } else if (classifier.is_new) {
+    // After a reboot, no guest may send before its rules are known.
+    std::ranges::move(classifier.binder.bind_ports(classifier.links, {}),
+                      std::back_inserter(problems));
+  }
+  set_problems(std::move(problems));
+}
+
+void AdoptedPorts::publish_slots() {
+  if (host_.data_plane) {
+    host_.data_plane->get_ports().get_guests().load_slots(
+        classifier_ ? &classifier_->steering : nullptr,
+        classifier_ ? classifier_->binder.get_addresses() : bridge::AddressMap(),
+        [this, &loop = loop_] { loop.post_task([this] { update_ports(); }); });
+  }
+}
+
+void AdoptedPorts::update_ports() {
+  needs_update_ = true;
+  if (is_paused_()) {
+    timer_.start(kRetryInterval);
+    return;
+  }
+  try {
+    has_seen_hand_back_ &= !host_.state.get_tables().is_unmanaged(config_.uplink.address);
+    if (needs_classifier_ || (!classifier_ && should_adopt())) {
+      open_classifier();
+    }
+    if (classifier_ && std::atomic_ref(classifier_->steering.get_state().is_being_removed).load()) {
+      has_seen_hand_back_ = !host_.state.get_tables().is_unmanaged(config_.uplink.address);
+      classifier_.reset();
+      redirect_.reset();
+      publish_slots();
+    }
+    if (classifier_) {
+      refresh_links(*classifier_);
+      bind_ports(*classifier_, {});
+    } else {
+      host_.inherited_port_hold.reset();
+      if (host_.data_plane) {
+        for (const auto& [key, entry] : host_.data_plane->get_ports().get_entries()) {
+          entry.port->set_guest_queues({});
+        }
+      }
+      set_problems({});
+    }
+    needs_update_ = false;
+    if (classifier_ && classifier_->binder.is_waiting_for_frames()) {
+      timer_.start(kEvidencePollInterval);
+    }
+  } catch (const std::runtime_error& error) {
+    set_problems({fmt::format("cannot attach the adopted ports: {}", error.what())});
+    timer_.start(kRetryInterval);
+  }
+}
+
+void AdoptedPorts::handle_timer() {
+  if (needs_update_ || (classifier_ && classifier_->binder.has_new_evidence())) {
+    update_ports();
+  } else if (classifier_ && classifier_->binder.is_waiting_for_frames()) {
+    timer_.start(kEvidencePollInterval);
+  }
+}
+
+void AdoptedPorts::check_tunnel_hooks(Classifier& classifier) {
+  try {
+    classifier.bypassed_tunnel_names =
+        classifier.steering.get_owner() == bridge::kOwnerDaemon
+            ? bridge::list_bypassed_tunnels(classifier.netlink, classifier.links)
+            : std::vector<std::string>();
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot check the VXLAN devices' tc filters: {}", error.what());
+  }
+}
+
+void AdoptedPorts::verify_kernel_state() {
+  const std::chrono::nanoseconds start_time = get_thread_cpu_time();
+  if (classifier_ || !failed_vms_.empty() || needs_redirect()) {
+    needs_links_ = true;
+    update_ports();
+  }
+  if (classifier_) {
+    check_tunnel_hooks(*classifier_);
+  }
+  verification_timer_.start(std::max<protocol::Duration>(
+      kVerificationInterval, (get_thread_cpu_time() - start_time) * kVerificationIntervalFactor));
+}
+
+std::vector<std::string> AdoptedPorts::reload_classifier() {
+  if (is_paused_() || !host_.data_plane) {
+    throw std::runtime_error("the host is not live, or a handover is under way");
+  }
+  needs_classifier_ = needs_update_ = true;
+  timer_.start({});
+  open_classifier();
+  if (!classifier_) {
+    throw std::runtime_error(
+        fmt::format("expected a classifier, a udp uplink and a vxlan_receive_port other than {}",
+                    bridge::kVxlanUdpPort));
+  }
+  refresh_links(*classifier_);
+  // Afterwards the bridges' entries are no evidence: they follow from the ports' identities.
+  const bool is_adopted = classifier_->steering.get_owner() == bridge::kOwnerDaemon;
+  if (classifier_->steering.get_owner() == bridge::kOwnerKernel) {
+    host_.data_plane->get_address_owners().clear_owners();
+  }
+  bind_ports(*classifier_, is_adopted ? std::vector<bridge::FdbEntry>()
+                                      : classifier_->netlink.list_fdb_entries());
+  // take-over waits for the others to end before it changes the owner.
+  return {problems_.begin(), problems_.end() - (failed_vms_.empty() ? 0 : 1)};
+}
+
+void AdoptedPorts::set_problems(std::vector<std::string> problems) {
+  const bool is_served = classifier_ && classifier_->steering.get_owner() == bridge::kOwnerDaemon;
+  failed_vms_ = is_served ? std::vector<std::string>() : list_adopted_vms();
+  if (!failed_vms_.empty()) {
+    problems.push_back(fmt::format(
+        "the host is managed, but no classifier gives overlayd the frames of its {} adopted VMs, "
+        "such as '{}'; run `overlay-adopt take-over`",
+        failed_vms_.size(), failed_vms_.front()));
+  } else if (!is_served && !classifier_ && needs_redirect()) {
+    problems.push_back(fmt::format(
+        "the host is managed, but no classifier redirects UDP port {} to its vxlan_receive_port; "
+        "run `overlay-adopt take-over`",
+        bridge::kVxlanUdpPort));
+  }
+  for (const std::string& problem : problems) {
+    if (std::ranges::count(problems_, problem) == 0) {
+      spdlog::warn("{}", problem);
+    }
+  }
+  problems_ = std::move(problems);
+}
+
+std::string AdoptedPorts::get_error() const {
+  const size_t count = std::min(problems_.size(), kMaxReportedProblemCount);
+  return fmt::format(
+      "{}{}", fmt::join(std::span(problems_).first(count), "; "),
+      count < problems_.size() ? fmt::format("; and {} more", problems_.size() - count) : "");
+}
+
+std::string AdoptedPorts::get_warning() const {
+  if (!classifier_ || classifier_->bypassed_tunnel_names.empty()) {
+    return {};
+  }
+  const std::span names(classifier_->bypassed_tunnel_names);
+  return fmt::format(
+      "a qdisc or an egress filter has no effect on an adopted VXLAN device; move it from {} to "
+      "the guests' ports or to nftables",
+      fmt::join(names.first(std::min(names.size(), kMaxReportedProblemCount)), ", "));
+}
+
+void AdoptedPorts::add_counters(CounterMap& counters) const {
+  if (!classifier_) {
+    return;
+  }
+  for (const auto& [counter, name] : {std::pair{bridge::kSpoofedSource, "drop_spoofed_source"},
+                                      {bridge::kDeniedByRules, "drop_policy"},
+                                      {bridge::kNoPort, "drop_no_adopted_port"}}) {
+    counters[name] +=
+        std::atomic_ref(classifier_->steering.get_state().drop_counts[counter]).load();
+  }
+  counters["drop_kernel_decapsulated"] += classifier_->steering.get_kernel_frame_count();
+  if (const bridge::Link* segmenter = find_link(classifier_->links, bridge::kSegmenterInputName)) {
+    counters["drop_segmenter"] += segmenter->transmit_drop_count;
+  }
+}
+
+}  // namespace overlay::daemon

@@ -1,0 +1,122 @@
+// Connects the guests on this host's bridges to their relays, as they come and go, and adopts the
+// host again after a reboot. It compares the kernel's state with the expected one after every event
+// and at intervals. It does nothing on a host that is not adopted. Control thread only.
+#pragma once
+
+#include <optional>
+
+#include "bridge/adoption_record.h"
+#include "bridge/new_port_hold.h"
+#include "bridge/port_binder.h"
+#include "bridge/socket_redirect.h"
+#include "daemon/adopted/shared_address_monitor.h"
+#include "daemon/config.h"
+#include "daemon/event_loop.h"
+#include "daemon/host_resources.h"
+#include "daemon/migration/migration_queue_manager.h"
+
+namespace overlay::daemon {
+
+class AdoptedPorts {
+ public:
+  /// `is_paused` is true while another process may be taking over.
+  AdoptedPorts(const Config& config, EventLoop& loop, HostResources& host,
+               std::function<bool()> is_paused);
+
+  /// Makes `uplink` the receiver of the VXLAN packets for overlayd. Call it for each new first
+  /// uplink.
+  void set_uplink(const io::Uplink& uplink);
+  /// Call after the tables or the ports have changed.
+  void update_ports();
+  /// For overlay-adopt, which has installed the classifier or changed its owner. Returns the
+  /// devices that carry no traffic, and throws if there is no usable classifier.
+  std::vector<std::string> reload_classifier();
+
+  /// Empty if all is well.
+  std::string get_error() const;
+  /// Names the VXLAN devices whose qdisc or egress filter has no effect. Empty if there are none.
+  std::string get_warning() const;
+  /// The names of the adopted VMs of a managed host whose traffic no classifier gives to overlayd.
+  const std::vector<std::string>& get_failed_vms() const { return failed_vms_; }
+  /// Adds the frames that the classifier has dropped.
+  void add_counters(CounterMap& counters) const;
+
+ private:
+  struct Classifier {
+    Classifier(bridge::Steering steering, AdoptedPorts& owner);
+
+    bridge::Steering steering;
+    bridge::Netlink netlink;
+    MigrationQueueManager leaving_guests;
+    SharedAddressMonitor shared_addresses;
+    /// While overlayd is the owner.
+    std::shared_ptr<bridge::NewPortHold> new_port_hold;
+    bridge::PortBinder binder{
+        netlink, steering, [this](int ifindex) { leaving_guests.on_guest_arrival(ifindex); },
+        [this](int ifindex) { return new_port_hold && new_port_hold->has_frames(ifindex); }};
+    bridge::LinkMonitor monitor;
+    io::Poller::Watch watch;
+    std::vector<bridge::Link> links;
+    /// Of the programs, the segmenter, the uplinks and the record.
+    std::vector<std::string> host_problems;
+    std::vector<std::string> bypassed_tunnel_names;
+    /// `overlay-adopt sync` writes sticky ones while the kernel is the owner.
+    bool has_movable_entries = false;
+    /// This process has installed it, so no port has an identity from an earlier one.
+    bool is_new = false;
+  };
+
+  struct Redirect {
+    bridge::SocketRedirect sockets;
+    io::Poller::Watch watch;
+  };
+
+  void open_classifier();
+  void update_redirect();
+  void load_record();
+  /// False also until the data plane exists.
+  bool is_managed() const;
+  /// True if the host's VMs, of any port type, receive VXLAN only through a classifier.
+  bool needs_redirect() const;
+  /// Empty unless the host is managed.
+  std::vector<std::string> list_adopted_vms() const;
+  /// What take-over has put into the tables, or null.
+  const schema::Adoption* find_stored_adoption() const;
+  /// True if the tables say that the host needs a classifier.
+  bool should_adopt() const;
+  void restore_record(Classifier& classifier);
+  void save_bridge_names(Classifier& classifier);
+  void refresh_links(Classifier& classifier);
+  void attach_uplinks(Classifier& classifier);
+  /// Returns the problem if the frames of new ports cannot be held.
+  std::optional<std::string> prepare_new_port_hold(Classifier& classifier);
+  void bind_ports(Classifier& classifier, std::span<const bridge::FdbEntry> fdb_entries);
+  bridge::AdoptedNetworks collect_networks() const;
+  void publish_slots();
+  void set_problems(std::vector<std::string> problems);
+  void handle_timer();
+  static void check_tunnel_hooks(Classifier& classifier);
+  void verify_kernel_state();
+
+  const Config& config_;
+  EventLoop& loop_;
+  HostResources& host_;
+  std::function<bool()> is_paused_;
+  std::optional<bridge::AdoptionRecord> record_;
+  std::unique_ptr<Classifier> classifier_;
+  /// The uplink owns it. -1 before the uplink is open, and in a build without VXLAN.
+  int vxlan_socket_ = -1;
+  /// It outlives a reload of `classifier_`.
+  std::unique_ptr<Redirect> redirect_;
+  bool needs_classifier_ = true;
+  bool needs_links_ = true;
+  bool needs_update_ = false;
+  /// Until the tables call the host unmanaged, they may predate that hand-back.
+  bool has_seen_hand_back_ = false;
+  std::vector<std::string> problems_;
+  std::vector<std::string> failed_vms_;
+  EventLoop::Timer timer_;
+  EventLoop::Timer verification_timer_;
+};
+
+}  // namespace overlay::daemon

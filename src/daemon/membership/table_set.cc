@@ -1,0 +1,113 @@
+#include "daemon/membership/table_set.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace overlay::daemon {
+
+void TableSet::apply_update(const schema::TableUpdate& update) {
+  if (update.is_snapshot()) {
+    // A controller does not know them.
+    auto retired_moves = std::move(retired_moves_);
+    *this = TableSet();
+    retired_moves_ = std::move(retired_moves);
+    is_loaded_ = true;
+  }
+  for (const schema::MoveReport& move : update.retired_moves()) {
+    retired_moves_[{move.vm().vni(), move.vm().mac()}] = move;
+  }
+  revision_ = update.revision();
+  if (update.has_witness_list()) {
+    witness_list_ = update.witness_list();
+  }
+  for (const uint32_t address : update.removed_hosts()) {
+    hosts_.erase(address);
+  }
+  for (const uint32_t vni : update.removed_networks()) {
+    networks_.erase(vni);
+  }
+  for (const schema::VmKey& key : update.removed_vms()) {
+    vms_.erase({key.vni(), key.mac()});
+  }
+  for (const schema::Host& host : update.hosts()) {
+    hosts_[host.address()] = host;
+  }
+  for (const schema::Network& network : update.networks()) {
+    networks_[network.vni()] = network;
+  }
+  for (const schema::Vm& vm : update.vms()) {
+    vms_[{vm.vni(), vm.mac()}] = vm;
+  }
+}
+
+schema::TableUpdate TableSet::make_snapshot() const {
+  schema::TableUpdate snapshot;
+  snapshot.set_revision(revision_);
+  snapshot.set_is_snapshot(true);
+  *snapshot.mutable_witness_list() = witness_list_;
+  for (const auto& [address, host] : hosts_) {
+    *snapshot.add_hosts() = host;
+  }
+  for (const auto& [vni, network] : networks_) {
+    *snapshot.add_networks() = network;
+  }
+  for (const auto& [identifier, vm] : vms_) {
+    *snapshot.add_vms() = vm;
+  }
+  for (const auto& [identifier, move] : retired_moves_) {
+    *snapshot.add_retired_moves() = move;
+  }
+  return snapshot;
+}
+
+bool TableSet::set_retired_moves(const std::vector<schema::MoveReport>& reports) {
+  auto earlier_moves = std::exchange(retired_moves_, {});
+  bool has_new_move = false;
+  for (const schema::MoveReport& move : reports) {
+    if (move.progress() >= schema::MOVE_PROGRESS_RETIRED) {
+      const VmIdentifier vm = {move.vm().vni(), move.vm().mac()};
+      retired_moves_[vm] = move;
+      has_new_move |= earlier_moves[vm].location_version() != move.location_version();
+    }
+  }
+  return has_new_move;
+}
+
+bool TableSet::is_repeated_by(const schema::TableUpdate& update) const {
+  const auto is_equal = [](const auto& left, const auto& right) {
+    return left.SerializeAsString() == right.SerializeAsString();
+  };
+  const auto has_entries = [&](const auto& table, const auto& entries, auto get_key) {
+    return std::cmp_equal(table.size(), entries.size()) &&
+           std::ranges::all_of(entries, [&](const auto& entry) {
+             const auto known = table.find(std::invoke(get_key, entry));
+             return known != table.end() && is_equal(known->second, entry);
+           });
+  };
+  return is_loaded_ && update.is_snapshot() && update.revision() == revision_ &&
+         is_equal(update.witness_list(), witness_list_) &&
+         has_entries(hosts_, update.hosts(), &schema::Host::address) &&
+         has_entries(networks_, update.networks(), &schema::Network::vni) &&
+         has_entries(vms_, update.vms(),
+                     [](const schema::Vm& vm) { return VmIdentifier(vm.vni(), vm.mac()); });
+}
+
+bool TableSet::has_unmanaged_peer() const {
+  return std::ranges::any_of(vms_, [&](const auto& entry) {
+    return is_unmanaged(entry.second.host_address()) ||
+           is_unmanaged(entry.second.previous_host_address());
+  });
+}
+
+const schema::Host* TableSet::find_exempt_peer() const {
+  for (const auto& [address, host] : hosts_) {
+    if (host.exempt() && std::ranges::any_of(vms_, [&, address = address](const auto& entry) {
+          return entry.second.host_address() == address;
+        })) {
+      return &host;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace overlay::daemon

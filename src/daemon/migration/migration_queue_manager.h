@@ -1,0 +1,97 @@
+// Gives the port of each adopted VM that is armed to leave this host the queues of its guest's TAP
+// device, from which the move takes the frames that the guest has not read. It lengthens the
+// queues of all guests, and more so for the time of a move. Control
+// thread only.
+#pragma once
+
+#include <set>
+
+#include "bridge/port_queues.h"
+#include "bridge/steering.h"
+#include "daemon/event_loop.h"
+#include "daemon/host_resources.h"
+#include "io/shaper_override.h"
+#include "io/tap/guest_queues.h"
+
+namespace overlay::daemon {
+
+class MigrationQueueManager {
+ public:
+  MigrationQueueManager(EventLoop& loop, const HostResources& host, bridge::Netlink& netlink,
+                        std::filesystem::path runtime_directory)
+      : host_(host),
+        netlink_(netlink),
+        runtime_directory_(std::move(runtime_directory)),
+        timer_(loop, [this] { release_exited_guests(); }),
+        shaper_timer_(loop, [this] { check_shapers(/*is_poll=*/true); }) {}
+
+  /// Call once the ports are bound. Returns one sentence for each guest whose migration would lose
+  /// frames.
+  std::vector<std::string> follow_tables(bridge::Steering& steering,
+                                         std::span<const bridge::Link> links);
+  /// Lifts the rate of the port's shaper, whose queue would not take the frames of the downtime.
+  void on_guest_arrival(int port_ifindex);
+
+ private:
+  struct Guest {
+    /// Null after `error`, or once the hypervisor has exited or closed the device.
+    std::shared_ptr<io::tap::GuestQueues> queues;
+    std::string error;
+    bool has_exited = false;
+    /// The bridge gives the port no further frame.
+    bool has_left = false;
+    /// The ifb devices to which the port's filters redirect its frames, and the port itself if the
+    /// TAP device is behind a firewall bridge.
+    std::set<int> ifb_ifindexes;
+    /// The shapers had no frames at the last poll.
+    bool were_shapers_empty = false;
+    /// While the shapers of a guest that has left are being emptied.
+    std::vector<std::shared_ptr<io::ShaperOverride>> shaper_overrides;
+  };
+
+  struct Arrival {
+    std::chrono::steady_clock::time_point time;
+    std::shared_ptr<io::ShaperOverride> shaper_override;
+  };
+
+  struct RaisedQueue {
+    uint32_t original_length = 0;
+    /// When its VM last had a move, or the queue had frames.
+    std::chrono::steady_clock::time_point last_move_time;
+  };
+
+  /// These leave a change that would lose frames to a later call.
+  void raise_queue(bridge::Steering& steering, const bridge::Link& link, uint32_t min_length);
+  /// Only one, because that searches all processes.
+  void restore_oldest_queue(bridge::Steering& steering, std::span<const bridge::Link> links);
+  bool set_queue_length(bridge::Steering& steering, int ifindex, uint32_t length);
+  Guest open_guest(const bridge::Link& link);
+  void read_shapers(const bridge::Link& link, std::span<const bridge::Link> links, Guest& guest);
+  /// Netlink::get_shaper_backlog() of the port and its ifb devices together.
+  std::optional<uint64_t> get_shaper_backlog(int ifindex, const Guest& guest);
+  std::shared_ptr<io::ShaperOverride> override_shaper(int ifindex);
+  /// Does nothing after the first call.
+  void restore_saved_shapers();
+  void end_arrivals(const std::set<int>& moving_ifindexes);
+  void release_exited_guests();
+  /// With `is_poll`, only those of the guests that have left.
+  void check_shapers(bool is_poll);
+
+  const HostResources& host_;
+  bridge::Netlink& netlink_;
+  std::filesystem::path runtime_directory_;
+  bool has_restored_shapers_ = false;
+  /// By ifindex. Guests can share an ifb device.
+  std::map<int, std::weak_ptr<io::ShaperOverride>> shaper_overrides_;
+  /// The ifindex of the port, by that of each TAP device behind a firewall bridge.
+  std::map<int, int> firewall_ports_;
+  /// By the ifindex of the TAP device.
+  std::map<int, Arrival> arrivals_;
+  std::map<int, Guest> guests_;
+  std::map<int, RaisedQueue> raised_queues_;
+  std::unique_ptr<bridge::PortQueues> port_queues_;
+  EventLoop::Timer timer_;
+  EventLoop::Timer shaper_timer_;
+};
+
+}  // namespace overlay::daemon

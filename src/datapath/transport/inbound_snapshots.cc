@@ -1,0 +1,173 @@
+#include "datapath/transport/inbound_snapshots.h"
+
+#include <map>
+
+#include "datapath/tables.h"
+#include "datapath/transport/crash_log.h"
+
+namespace overlay::datapath {
+namespace {
+
+using protocol::InboundSnapshot;
+using protocol::PathId;
+using protocol::RecordKind;
+
+/// The entry's value is the worker count, which decides the worker that receives a path.
+protocol::RecordKey get_record_key(const Context& context) {
+  return {RecordKind::kInboundSnapshots, context.config.worker_index};
+}
+
+bool are_snapshots_valid(const Context& context) {
+  return protocol::decode_number(context.config.runtime_record->find_entry(
+             get_record_key(context))) == context.config.worker_count;
+}
+
+std::span<InboundSnapshot> get_snapshots(CrashLog& log) {
+  return std::span(log.snapshots).first(std::min(log.snapshot_count, log.snapshots.size()));
+}
+
+uint32_t select_worker(const InboundSnapshot& snapshot, uint32_t worker_count) {
+  return wire::select_receive_worker(
+      snapshot.peer, wire::kFirstLanePort + snapshot.worker * wire::kLaneCount, worker_count);
+}
+
+void restore_snapshot(Context& context, const InboundSnapshot& snapshot,
+                      protocol::InboundWorker& worker) {
+  // The kernel may have delivered old-format frames since. Their paths begin anew, with a new seed.
+  const bool is_complete = !context.config.shares_kernel_port;
+  if (is_complete) {
+    worker.paths.set_digest_seed(snapshot.digest_seed);
+  }
+  worker.answered_incarnation = snapshot.answered_incarnation;
+  protocol::visit_paths(
+      is_complete ? protocol::kAllPaths : protocol::get_format_paths(wire::kNewFormat),
+      [&](PathId path) {
+        if (is_complete || snapshot.last_frames[path].fingerprint > wire::kNoFrameFingerprint) {
+          worker.paths.set_last_frame(path, snapshot.last_frames[path]);
+        }
+      });
+  if (snapshot.stream_id != wire::kNoStreamId) {
+    protocol::InboundStream& stream =
+        worker.streams.get_stream(snapshot.stream_id, /*is_new=*/false);
+    stream.next_numbers = snapshot.next_numbers;
+    for (size_t port = 0; port < wire::kLaneCount; ++port) {
+      stream.synchronized_ports |= stream.next_numbers[port] != 0 ? 1U << port : 0;
+    }
+  }
+}
+
+}  // namespace
+
+void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_index,
+                    protocol::InboundWorker& worker) {
+  CrashLog* log = context.config.crash_log.get();
+  protocol::RuntimeRecord& record = *context.config.runtime_record;
+  worker.snapshot = nullptr;
+  // The engine of a start check delivers no frame, so the snapshots stay valid.
+  if (context.config.is_starting) {
+    return;
+  }
+  if (log == nullptr) {
+    record.erase_entry(get_record_key(context));
+    return;
+  }
+  if (!are_snapshots_valid(context)) {
+    log->snapshot_count = 0;
+    record.put_entry(get_record_key(context), protocol::encode_number(context.config.worker_count));
+  }
+  const std::span<InboundSnapshot> snapshots = get_snapshots(*log);
+  const size_t index =
+      std::ranges::find_if(snapshots,
+                           [&](const InboundSnapshot& other) {
+                             return other.peer == peer && other.worker == worker_index;
+                           }) -
+      snapshots.begin();
+  if (index == log->snapshots.size()) {
+    return;
+  }
+  InboundSnapshot& snapshot = log->snapshots[index];
+  // A process that is killed here leaves an entry for no peer.
+  snapshot.peer = 0;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  snapshot.worker = worker_index;
+  snapshot.digest_seed = worker.paths.get_digest_seed();
+  snapshot.answered_incarnation = worker.answered_incarnation;
+  const protocol::InboundStream stream = worker.streams.get_all().empty()
+                                             ? protocol::InboundStream{}
+                                             : worker.streams.get_all().front();
+  snapshot.stream_id = stream.id;
+  snapshot.next_numbers = stream.next_numbers;
+  protocol::visit_paths(protocol::kAllPaths, [&](PathId path) {
+    snapshot.last_frames[path] = worker.paths.get_last_frame(path);
+  });
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  snapshot.peer = peer;
+  log->snapshot_count = std::max(snapshots.size(), index + 1);
+  worker.snapshot = &snapshot;
+}
+
+void move_snapshots(protocol::RuntimeRecord& record, uint32_t worker_count,
+                    const std::function<std::shared_ptr<CrashLog>(uint32_t)>& get_log) {
+  std::map<uint32_t, std::vector<InboundSnapshot>> snapshots_by_worker;
+  std::vector<CrashLog::Receipt> receipts;
+  for (uint32_t index = 0; index < wire::kMaxWorkerCount; ++index) {
+    const protocol::RecordKey key = {RecordKind::kInboundSnapshots, index};
+    const uint64_t old_count = protocol::decode_number(record.find_entry(key)).value_or(0);
+    if (old_count == 0 || old_count == worker_count || old_count > wire::kMaxWorkerCount) {
+      continue;
+    }
+    // A process that is killed before the end leaves no entry for a log that it has changed.
+    record.erase_entry(key);
+    const std::shared_ptr<CrashLog> log = get_log(index);
+    if (log == nullptr) {
+      continue;
+    }
+    std::ranges::copy(log->receipts.take_entries(), std::back_inserter(receipts));
+    for (const InboundSnapshot& snapshot : get_snapshots(*log)) {
+      if (snapshot.worker < wire::kMaxWorkerCount && select_worker(snapshot, old_count) == index) {
+        snapshots_by_worker[select_worker(snapshot, worker_count)].push_back(snapshot);
+      }
+    }
+  }
+  // A full log keeps its newest receipts.
+  std::ranges::stable_sort(receipts, {}, &CrashLog::Receipt::received_at);
+  for (uint32_t index = 0; index < worker_count && !receipts.empty(); ++index) {
+    const std::shared_ptr<CrashLog> log = get_log(index);
+    for (const CrashLog::Receipt& receipt : receipts) {
+      if (log != nullptr &&
+          wire::select_receive_worker(receipt.peer, wire::kFirstLanePort + receipt.port_offset,
+                                      worker_count) == index) {
+        log->receipts.append(receipt);
+      }
+    }
+  }
+  for (const auto& [index, snapshots] : snapshots_by_worker) {
+    if (const std::shared_ptr<CrashLog> log = get_log(index)) {
+      log->snapshot_count = std::min(snapshots.size(), log->snapshots.size());
+      std::copy_n(snapshots.begin(), log->snapshot_count, log->snapshots.begin());
+      record.put_entry({RecordKind::kInboundSnapshots, index},
+                       protocol::encode_number(worker_count));
+    }
+  }
+}
+
+void restore_snapshots(Context& context, Tables& tables) {
+  CrashLog* log = context.config.crash_log.get();
+  protocol::RuntimeRecord& record = *context.config.runtime_record;
+  for (uint64_t index = context.config.worker_count; index < wire::kMaxWorkerCount; ++index) {
+    record.erase_entry({RecordKind::kInboundSnapshots, index});
+  }
+  if (log == nullptr || context.is_unmanaged || !are_snapshots_valid(context)) {
+    record.erase_entry(get_record_key(context));
+    return;
+  }
+  for (const InboundSnapshot& snapshot : get_snapshots(*log)) {
+    Peer* peer = tables.find_peer(snapshot.peer);
+    if (peer != nullptr && snapshot.worker < wire::kMaxWorkerCount) {
+      restore_snapshot(context, snapshot,
+                       peer->get_inbound().get_worker(snapshot.worker, context.now));
+    }
+  }
+}
+
+}  // namespace overlay::datapath

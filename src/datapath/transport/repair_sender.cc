@@ -1,0 +1,362 @@
+#include "datapath/transport/repair_sender.h"
+
+#include "datapath/held_frame_codec.h"
+#include "datapath/tables.h"
+
+namespace overlay::datapath {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Duration;
+using protocol::PathId;
+using protocol::Time;
+using wire::get_sequence_distance;
+
+/// An answer takes a round trip, so it is extended to what this rate sends in that time.
+constexpr double kAnsweredFramesPerSecond = 16384;
+/// A lost answer is repeated after this long at the latest, which is well within a gap's timeout.
+constexpr Duration kMaxAnswerInterval = 150ms;
+/// Without a lease for this long, a request is refused.
+constexpr Duration kLeaseTimeout = 400ms;
+/// Younger frames may only wait for a marker or a probe.
+constexpr Duration kMinBacklogAge = 100ms;
+/// The pacing timer fires at most this often.
+constexpr Duration kPacingInterval = 200us;
+/// No frame in flight is further behind the next number. A boundary is moved up to this distance,
+/// so that the receiver can compare the numbers.
+constexpr uint32_t kMaxBoundaryDistance = 1 << 24;
+/// More copies would prolong the pause of a handover.
+constexpr size_t kMaxSavedBytes = size_t{8} << 20;
+
+PathId make_numbered_path(size_t port_index) {
+  return protocol::make_path_id(wire::kGeneve, port_index);
+}
+
+uint32_t get_later_number(uint32_t left, uint32_t right) {
+  return get_sequence_distance(left, right) > 0 ? right : left;
+}
+
+}  // namespace
+
+RepairSender::RepairSender(const Environment& environment, uint32_t receiver_seed)
+    : environment_(environment),
+      context_(environment.context),
+      stream_id_(std::max<uint32_t>(
+          wire::mix_bits(context_.config.incarnation + protocol::write_time(context_.now)), 1)),
+      receiver_seed_(receiver_seed) {}
+
+RepairSender::~RepairSender() {
+  for (PathState& state : states_) {
+    context_.sent_frames.free_frames(state.copies, nullptr);
+  }
+}
+
+void RepairSender::on_frame_sent(PathId path,
+                                 const std::shared_ptr<const Encapsulation>& encapsulation,
+                                 wire::MutableBytes header, const ValidatedFrame& frame) {
+  PathState& state = get_state(path);
+  if (!encapsulation->has_loss_repair || budget_.is_stopped(context_.now)) {
+    state.unnumbered_sent_at = context_.now;
+    return;
+  }
+  wire::store_sequence_number(header, {stream_id_, state.next_number++});
+  const size_t outer_size = wire::kOuterHeaderSize + header.size() + frame.bytes.size();
+  context_.sent_frames.add_frame(state.copies, encapsulation, frame, /*lane=*/0, outer_size,
+                                 context_.now);
+  budget_.on_frame_sent(outer_size, context_.now);
+}
+
+void RepairSender::free_copies(PathState& state, uint32_t end_number) {
+  const SentFrame* end = state.copies.head;
+  for (int32_t count = get_sequence_distance(state.get_first_copied(), end_number);
+       count > 0 && end != nullptr; --count) {
+    end = end->next;
+  }
+  context_.sent_frames.free_frames(state.copies, end);
+}
+
+bool RepairSender::on_tail_lost(PathId path, const SentFrame& copy) {
+  if (!wire::has_sequence_option(protocol::get_format(path))) {
+    return true;
+  }
+  PathState& state = get_state(path);
+  free_copies(state, state.next_number);
+  state.first_unrepeated = state.next_number;
+  state.boundary = {state.next_number, state.next_number};
+  return !copy.encapsulation->has_loss_repair || copy.sent_at > state.overtaken_until;
+}
+
+void RepairSender::on_lease_reply(const paths::Status& status, Time request_time) {
+  budget_.on_round_trip(context_.now - request_time, context_.now);
+  if (std::exchange(receiver_seed_, status.digest_seed()) != status.digest_seed()) {
+    for (PathState& state : states_) {
+      state.boundary = {state.first_unrepeated, state.next_number};
+      state.is_acknowledged = false;
+    }
+  }
+  const paths::StreamPosition& position = status.stream_position();
+  if (position.stream_id() != stream_id_ || position.next_numbers_size() != wire::kLaneCount) {
+    return;
+  }
+  for (uint8_t port = 0; port < wire::kLaneCount; ++port) {
+    PathState& state = states_[port];
+    if ((position.synchronized_ports() >> port & 1) != 0) {
+      free_copies(state, position.next_numbers(port));
+      state.is_acknowledged |= position.next_numbers(port) != 0;
+    }
+    // No later frame shows the receiver that the last ones are missing.
+    if (state.copies.tail != nullptr && state.copies.tail->sent_at < request_time &&
+        environment_.session.can_send(wire::kGeneve, context_.now)) {
+      paths::Retransmission notice;
+      notice.set_path(make_numbered_path(port));
+      notice.set_stream_id(stream_id_);
+      notice.set_end_number(state.next_number);
+      notice.set_is_notice(true);
+      send_end_message(environment_.transmitter, environment_.address, std::move(notice));
+    }
+  }
+}
+
+RepairSender::Boundary RepairSender::get_boundary(const paths::Retransmission& request) const {
+  const PathState& state = get_state(request.path());
+  return request.digest_seed() == receiver_seed_ && !state.is_acknowledged
+             ? state.boundary
+             : Boundary{state.first_unrepeated, state.next_number};
+}
+
+void RepairSender::answer_synchronization(paths::Retransmission request) {
+  const PathState& state = get_state(request.path());
+  const Boundary boundary = get_boundary(request);
+  const auto limit_distance = [&](uint32_t number) {
+    return state.next_number - std::min(state.next_number - number, kMaxBoundaryDistance);
+  };
+  request.set_first_number(limit_distance(boundary.first_unrepeated));
+  request.set_end_number(limit_distance(boundary.first_undelivered));
+  send_end_message(environment_.transmitter, environment_.address, std::move(request));
+}
+
+std::deque<RepairSender::Repair> RepairSender::list_repairs(paths::Retransmission& request) {
+  const std::chrono::duration<double> round_trip =
+      environment_.session.get_round_trip().get_latest();
+  uint32_t unsent_count = std::min(request.further_count(), protocol::kMaxFurtherFrameCount);
+  for (; unsent_count > 0 && !request.offsets().empty() &&
+         request.offsets_size() < kAnsweredFramesPerSecond * round_trip.count();
+       --unsent_count) {
+    request.add_offsets(*request.offsets().rbegin() + 1);
+  }
+  const PathState& state = get_state(request.path());
+  uint32_t number = state.get_first_copied();
+  // A receiver that asks for number 0 may have lost its position without knowing it.
+  const uint32_t first_repairable =
+      request.first_number() == 0
+          ? get_later_number(number, get_boundary(request).first_undelivered)
+          : number;
+  request.set_end_number(get_later_number(request.end_number() - unsent_count, first_repairable));
+  std::deque<Repair> repairs;
+  const SentFrame* copy = state.copies.head;
+  for (const uint32_t offset : request.offsets()) {
+    const uint32_t requested_number = request.first_number() + offset;
+    for (; copy != nullptr && get_sequence_distance(number, requested_number) > 0; ++number) {
+      copy = copy->next;
+    }
+    if (copy != nullptr && number == requested_number &&
+        get_sequence_distance(first_repairable, number) >= 0) {
+      const wire::Bytes bytes = copy->get_bytes();
+      repairs.push_back({.number = number,
+                         .encapsulation = copy->encapsulation,
+                         .bytes = {bytes.begin(), bytes.end()},
+                         .sent_at = copy->sent_at,
+                         .outer_size = copy->outer_size});
+    }
+  }
+  return repairs;
+}
+
+void RepairSender::on_request(paths::Retransmission request) {
+  if (request.is_unsynchronized()) {
+    answer_synchronization(std::move(request));
+    return;
+  }
+  PathState& state = get_state(request.path());
+  if (!request.is_further() && request.gap_id() == state.answered_gap_id &&
+      context_.now < state.answer_expires_at &&
+      get_sequence_distance(request.first_number(), state.answered_until) > 0) {
+    return;
+  }
+  std::deque<Repair> repairs = list_repairs(request);
+  if (!request.is_further()) {
+    state.answered_gap_id = request.gap_id();
+    state.answered_until = request.end_number();
+    state.answer_expires_at = protocol::kNever;
+  }
+  size_t lost_bytes = 0;
+  for (const Repair& repair : repairs) {
+    lost_bytes += repair.sent_at > state.requested_until ? repair.outer_size : 0;
+  }
+  if (lost_bytes != 0) {
+    state.requested_until = repairs.back().sent_at;
+    budget_.on_loss(lost_bytes, state.requested_until, context_.now);
+  }
+  // A frame without a number may overtake any earlier one of its flow from now on.
+  if (budget_.is_stopped(context_.now)) {
+    for (PathState& other : states_) {
+      free_copies(other, other.next_number);
+    }
+  }
+  answers_.push_back({std::move(request), std::move(repairs), context_.now});
+}
+
+bool RepairSender::is_repairable(PathId path, const Repair& repair) const {
+  const uint32_t vni = repair.encapsulation->source.vni;
+  const Network* network = environment_.tables.find_network(vni);
+  return network != nullptr && network->has_loss_repair &&
+         repair.sent_at > network->loss_repair_ended_at &&
+         get_sequence_distance(get_state(path).get_first_copied(), repair.number) >= 0 &&
+         repair.sent_at >
+             environment_.lanes.get_path(path).get_drained_until(environment_.session) &&
+         !context_.sent_frames.is_forgotten(vni, repair.sent_at);
+}
+
+void RepairSender::send_repair(PathId path, const Repair& repair) {
+  PathState& state = get_state(path);
+  const Encapsulation& encapsulation = *repair.encapsulation;
+  const PrebuiltHeader& tagged = encapsulation.tagged[wire::kGeneve];
+  const bool has_tags =
+      repair.outer_size == wire::kOuterHeaderSize + tagged.size + repair.bytes.size();
+  HeldFrame* frame = context_.hold_pool.allocate(ValidatedFrame::from_bytes(repair.bytes), nullptr,
+                                                 encapsulation.source, context_.now);
+  Transmitter& transmitter = environment_.transmitter;
+  const wire::MutableBytes header = transmitter.add_frame(
+      environment_.address, protocol::get_port_index(path), wire::kGeneve,
+      has_tags ? tagged : encapsulation.untagged[wire::kGeneve],
+      ValidatedFrame::from_bytes(frame->get_bytes()), wire::classify_flow(repair.bytes).ecn,
+      /*is_unleased=*/false);
+  wire::FrameRole role = wire::FrameRole::kRepair;
+  if (state.unnumbered_sent_at >= repair.sent_at) {
+    role = wire::FrameRole::kOvertakenRepair;
+    protocol::advance_time(state.overtaken_until, repair.sent_at);
+  }
+  wire::store_sequence_number(header, {stream_id_, repair.number, role});
+  // The distance to `next_number` stays meaningful however old `first_unrepeated` is.
+  state.first_unrepeated = state.next_number - std::min(state.next_number - state.first_unrepeated,
+                                                        state.next_number - repair.number - 1);
+  ++context_.counters[kResent];
+  budget_.on_repair_sent(repair.outer_size, context_.now);
+  transmitter.free_after_flush(frame);
+  transmitter.flush_if_full();
+}
+
+std::optional<Time> RepairSender::continue_answer(Answer& answer) {
+  const PathId path = answer.end.path();
+  protocol::PeerSession& session = environment_.session;
+  std::optional<Time> resume_time;
+  absl::flat_hash_set<uint64_t> large_frame_hashes;
+  for (; !answer.repairs.empty(); answer.repairs.pop_front()) {
+    const Repair& repair = answer.repairs.front();
+    if (!is_repairable(path, repair)) {
+      continue;
+    }
+    if (!session.can_send(wire::kGeneve, context_.now)) {
+      if (context_.now < answer.requested_at + kLeaseTimeout &&
+          session.get_target() == wire::kGeneve) {
+        session.request_heartbeat(wire::kGeneve, context_.now);
+        resume_time = context_.now + protocol::RoundTripEstimator::kMinTimeout;
+      }
+      break;
+    }
+    if (context_.now < budget_.get_send_time()) {
+      resume_time = std::max(budget_.get_send_time(), context_.now + kPacingInterval);
+      break;
+    }
+    if (context_.is_uplink_stalled) {
+      break;
+    }
+    if (repair.outer_size > protocol::kBasePathMtu) {
+      large_frame_hashes.insert(wire::hash_large_frame(repair.bytes.data(), repair.outer_size));
+    }
+    send_repair(path, repair);
+  }
+  environment_.large_frames.on_retransmission(path, large_frame_hashes);
+  return resume_time;
+}
+
+Time RepairSender::send_repairs(const Backlog& backlog) {
+  for (uint8_t lane = 0; lane < wire::kLaneCount && budget_.is_stopped(context_.now); ++lane) {
+    if (backlog.holds_earlier_frame(lane, context_.now - kMinBacklogAge)) {
+      budget_.on_backlog(context_.now);
+    }
+  }
+  for (; !answers_.empty(); answers_.pop_front()) {
+    Answer& answer = answers_.front();
+    if (const std::optional<Time> resume_time = continue_answer(answer)) {
+      return *resume_time;
+    }
+    if (answer.end.is_further()) {
+      continue;
+    }
+    get_state(answer.end.path()).answer_expires_at =
+        context_.now +
+        std::min(environment_.session.get_round_trip().get_latest(), kMaxAnswerInterval);
+    answer.end.set_is_refused(!answer.repairs.empty() || budget_.is_stopped(context_.now));
+    send_end_message(environment_.transmitter, environment_.address, std::move(answer.end));
+  }
+  return protocol::kNever;
+}
+
+void RepairSender::send_end_message(Transmitter& transmitter, wire::Ipv4Address address,
+                                    paths::Retransmission end) {
+  end.clear_offsets();
+  wire::ControlMessage message = {.type = protocol::kRetransmissionEnd};
+  protocol::set_payload(message, end);
+  transmitter.add_control_message(address, protocol::get_port_index(end.path()),
+                                  protocol::get_format(end.path()), std::move(message));
+}
+
+void RepairSender::save(state::RepairSender& saved, HeldFrameCodec& codec) const {
+  saved.set_stream_id(stream_id_);
+  saved.set_receiver_seed(receiver_seed_);
+  const bool saves_copies = context_.sent_frames.get_used_bytes() <= kMaxSavedBytes;
+  for (const PathState& state : states_) {
+    state::RepairPath& saved_path = *saved.add_paths();
+    saved_path.set_next_number(state.next_number);
+    saved_path.set_first_unrepeated(state.first_unrepeated);
+    saved_path.set_boundary_first_unrepeated(state.boundary.first_unrepeated);
+    saved_path.set_boundary_first_undelivered(state.boundary.first_undelivered);
+    saved_path.set_is_acknowledged(state.is_acknowledged);
+    saved_path.set_unnumbered_sent_at(protocol::write_time(state.unnumbered_sent_at));
+    saved_path.set_overtaken_until(protocol::write_time(state.overtaken_until));
+    for (const SentFrame* copy = state.copies.head; copy != nullptr && saves_copies;
+         copy = copy->next) {
+      state::SentFrame& saved_copy = *saved_path.add_frames();
+      saved_copy.set_outer_size(copy->outer_size);
+      codec.save_frame(copy->get_bytes(), *copy->encapsulation, copy->sent_at,
+                       *saved_copy.mutable_frame());
+    }
+  }
+}
+
+void RepairSender::restore(const state::RepairSender& saved, const HeldFrameCodec& codec) {
+  protocol::check_state(saved.paths_size() == wire::kLaneCount, "repair sender");
+  stream_id_ = saved.stream_id();
+  receiver_seed_ = saved.receiver_seed();
+  for (uint8_t port = 0; port < wire::kLaneCount; ++port) {
+    const state::RepairPath& saved_path = saved.paths(port);
+    PathState& state = states_[port];
+    state.next_number = saved_path.next_number();
+    state.first_unrepeated = saved_path.first_unrepeated();
+    state.boundary = {saved_path.boundary_first_unrepeated(),
+                      saved_path.boundary_first_undelivered()};
+    state.is_acknowledged = saved_path.is_acknowledged();
+    state.unnumbered_sent_at = protocol::read_time(saved_path.unnumbered_sent_at());
+    state.overtaken_until = protocol::read_time(saved_path.overtaken_until());
+    for (const state::SentFrame& saved_copy : saved_path.frames()) {
+      const auto [frame, encapsulation] = codec.read_frame(saved_copy.frame());
+      protocol::check_state(encapsulation->has_loss_repair, "repair copy");
+      context_.sent_frames.add_frame(state.copies, encapsulation, frame, /*lane=*/0,
+                                     saved_copy.outer_size(),
+                                     protocol::read_time(saved_copy.frame().enqueued_at()));
+    }
+  }
+}
+
+}  // namespace overlay::datapath

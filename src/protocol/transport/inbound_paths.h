@@ -1,0 +1,137 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <vector>
+
+#include "protocol/runtime_record.h"
+#include "protocol/state_fields.h"
+#include "protocol/transport/path_id.h"
+#include "protocol/transport/path_messages.h"
+#include "wire/frame_digest.h"
+
+namespace overlay::protocol {
+
+/// The receiver's view of the paths from one worker of a peer: what last arrived on each, and which
+/// are fenced. A fence is recorded before it is granted, and only a marker lifts it.
+class InboundPaths {
+ public:
+  struct LastFrame {
+    uint32_t ticks;
+    uint32_t fingerprint;
+    uint32_t hash;
+    uint32_t digest;
+  };
+
+  /// Nothing is known about arrivals before `start_time`.
+  InboundPaths(RuntimeRecord& record, wire::Ipv4Address peer, uint8_t worker, Time start_time);
+
+  /// True if a mapping other than `mapping` may still have frames on the way from any worker of
+  /// `peer`.
+  static bool has_earlier_mapping(const RuntimeRecord& record, wire::Ipv4Address peer,
+                                  const paths::SenderMapping& mapping, Time now);
+
+  /// True if a fenced path in `format` from any worker of `peer` may still hold frames.
+  static bool has_recent_fence(const RuntimeRecord& record, wire::Ipv4Address peer,
+                               wire::Format format, Time now);
+
+  /// The get_expiry() of each recorded entry that has a fence.
+  static std::vector<Time> list_expiries(const RuntimeRecord& record);
+
+  PathSet get_fenced_paths() const { return fenced_paths_; }
+  /// When the fences end if this host is unmanaged. As for a format that closes, their frames have
+  /// then outlived both their lease and kMaxPacketLifetime.
+  Time get_expiry() const;
+  /// The get_expiry() if the sender has restarted since the fence. A reboot makes it forget the
+  /// fence, so it gets time to ask for the frames that were discarded.
+  Time get_expiry_after_restart() const;
+  /// Every packet that arrived before `read_until` has been processed.
+  bool has_expired_fences(Time read_until) const {
+    return fenced_paths_ != 0 && read_until >= get_expiry();
+  }
+  /// Postpones the expiry, because the sender may repeat frames that it sent after the fence.
+  void extend_fences(Time now) { extended_at_ = now; }
+
+  void on_frame(PathId path, wire::FrameIdentity identity, Time now) {
+    LastFrame& frame = last_frames_[path];
+    // A frame without a hash changes the digest too, which then matches none of the sender's.
+    frame = {to_ticks(now), identity.fingerprint, identity.hash,
+             frame.digest + (identity.hash | 1)};
+  }
+  /// For a frame that was sent before the path's last one, which therefore stays the last.
+  void on_overtaken_frame(PathId path, wire::FrameIdentity identity, Time now) {
+    last_frames_[path].ticks = to_ticks(now);
+    last_frames_[path].digest += identity.hash;
+  }
+  const LastFrame& get_last_frame(PathId path) const { return last_frames_[path]; }
+  /// Never longer than the true one.
+  Duration get_idle_time(PathId path, Time now) const;
+  uint32_t get_digest_seed() const { return digest_seed_; }
+  /// These two restore what a crashed process had recorded.
+  void set_last_frame(PathId path, const LastFrame& frame) { last_frames_[path] = frame; }
+  void set_digest_seed(uint32_t digest_seed) { digest_seed_ = digest_seed; }
+  /// Call for each frame that a fence holds or discards.
+  void on_fenced_frame(PathId path, uint32_t fingerprint) {
+    first_fenced_frames_.try_emplace(path, fingerprint);
+  }
+  void on_discard(Time now) { discarded_at_ = now; }
+  /// The paths whose last delivered frame has a known fingerprint.
+  PathSet get_fingerprinted_paths() const;
+  /// Call as each request arrives.
+  void on_request(const wire::ControlMessage& request, Time now);
+  /// `issued_at` is the time of the marker's cookie, or kDistantPast if another process issued it.
+  void on_marker(const wire::ControlMessage& marker, Time issued_at, Time now);
+  /// Call before a lease request is answered.
+  void on_lease_request(const paths::SenderMapping& mapping, Time now);
+  paths::LastFrame& add_last_frame(PathId path, paths::Status& status) const;
+  void add_last_deliveries(paths::Status& status, Time now) const;
+
+  /// Fences those of the requested paths that have been silent since the cookie was issued.
+  void fence_silent_paths(const paths::FenceRequest& request, Time issued_at, Time now,
+                          paths::Status& status);
+  /// Replaces the last frames that fence_silent_paths() has reported, for a host whose kernel may
+  /// have delivered later ones.
+  void hide_last_frames(const paths::FenceRequest& request, Time issued_at,
+                        paths::Status& status) const;
+  /// Fences all paths, unless `mapping` has no predecessor. Returns false if the request's cookie
+  /// was issued before the last fence or the last new mapping.
+  bool fence_earlier_mappings(const paths::SenderMapping& mapping, Time issued_at, Time now);
+  void lift_fences(PathSet paths);
+  /// For a host that is or was unmanaged, whose peers may send without a lease or a marker.
+  void expire_fences(Time read_until);
+
+  /// The fences are in the runtime record.
+  void save(state::Inbound& saved) const;
+  void restore(const state::Inbound& saved, Time now);
+
+ private:
+  /// An idle time wraps after 78 hours, to a shorter one, which is always the safe side.
+  static constexpr int kTickShift = 16;
+  static uint32_t to_ticks(Time time) { return time.time_since_epoch().count() >> kTickShift; }
+
+  /// wire::kUnknownFingerprint if no frame has met the path's fence.
+  uint32_t find_first_fenced_frame(PathId path) const;
+  bool has_mapping(uint64_t mapping) const;
+  void write_entry(PathSet fenced_paths, Time fenced_at, std::optional<uint64_t> new_mapping);
+
+  PathSet fenced_paths_ = 0;
+  uint32_t digest_seed_;
+  std::array<LastFrame, kPathCount> last_frames_;
+  /// A fence request needs a later cookie: when a marker last arrived, or a fence was refused.
+  std::array<Time, kPathCount> heard_at_;
+  Time fenced_at_ = kDistantPast;
+  /// The latest cookie of a fence request. The fenced frames' leases were granted no later.
+  Time last_granted_at_ = kDistantPast;
+  Time extended_at_ = kDistantPast;
+  Time discarded_at_ = kDistantPast;
+  std::map<PathId, uint32_t> first_fenced_frames_;
+  /// The process of the last request, and when it took the place of another.
+  uint64_t incarnation_ = 0;
+  Time incarnation_changed_at_ = kDistantPast;
+  std::vector<uint64_t> mappings_;
+  Time mapping_added_at_ = kDistantPast;
+  RuntimeRecord* record_;
+  RecordKey key_;
+};
+
+}  // namespace overlay::protocol
