@@ -18,6 +18,9 @@
 
 namespace overlay::datapath {
 
+class ReceiveOffload;
+class SendOffload;
+
 /// A frame that was refused, or dropped by a path, for its size.
 struct TooBigSignal {
   uint32_t vni;
@@ -90,6 +93,9 @@ struct Context {
   protocol::Time uplink_read_until = protocol::kDistantPast;
   /// Null except during a take-over.
   std::shared_ptr<const ReleaseSchedule> release_schedule;
+  /// Null unless a classifier forwards frames for this worker. Each must outlive the peers.
+  SendOffload* send_offload = nullptr;
+  ReceiveOffload* receive_offload = nullptr;
   protocol::HostRoundTrip round_trip;
   Counters counters = {};
   OptionUsage option_usage;
