@@ -196,6 +196,11 @@ class ChangePlanner {
         host.set_exempt(edit.set_exempt().value());
         return write_host(host);
       }
+      case InventoryEdit::kSetReportsPorts: {
+        schema::Host host = get_host(inventory_, edit.set_reports_ports().name()).host;
+        host.set_reports_ports(edit.set_reports_ports().value());
+        return write_host(host);
+      }
       case InventoryEdit::kRemoveNetwork:
         return remove_network(edit.remove_network());
       case InventoryEdit::kSetOmitTagsToFit: {
