@@ -1,0 +1,66 @@
+// The classifier's side of eligibility_maps.h. Any result can change between two packets.
+#pragma once
+
+#include "bridge/bpf_support.h"
+#include "bridge/fast_path/eligibility_maps.h"
+
+namespace overlay::bridge::bpf {
+
+extern "C" {
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, FastPathModes, 1, BPF_F_MMAPABLE>
+    mode_map;
+/// Linux allocates a bucket for each possible entry, and an entry only when it is used.
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_HASH, NextHopKey, NextHop, 1 << 16, BPF_F_NO_PREALLOC>
+    next_hop_map;
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, FastPathCounts, 1, 0>
+    path_count_map;
+}
+
+}  // namespace overlay::bridge::bpf
+
+#pragma clang attribute push([[gnu::always_inline]], apply_to = function)
+namespace overlay::bridge::bpf {
+
+inline FastPathMode get_port_mode(uint32_t slot_index) {
+  const volatile FastPathModes* modes = find_value(mode_map, 0);
+  uint64_t index = slot_index;
+  // The verifier must see the comparison on the register that becomes the offset.
+  asm volatile("" : "+r"(index));
+  return modes != nullptr && index < kSlotCount ? modes->port_modes[index] : kSlowPath;
+}
+
+inline ReceiveMode get_receive_mode(bool is_geneve) {
+  const volatile FastPathModes* modes = find_value(mode_map, 0);
+  if (modes == nullptr) {
+    return kReceiveSlow;
+  }
+  return is_geneve ? modes->geneve_receive_mode : modes->vxlan_receive_mode;
+}
+
+/// Returns null if only overlayd may send these packets. The arguments are in host byte order.
+inline const NextHop* find_next_hop(wire::Ipv4Address peer, uint16_t source_port,
+                                    uint16_t destination_port) {
+  const NextHop* hop = find_value(next_hop_map, {peer, 0, 0});
+  return hop == nullptr || hop->ifindex != 0
+             ? hop
+             : find_value(next_hop_map, {peer, source_port, destination_port});
+}
+
+/// `skb` is an IPv4 packet behind any Ethernet header with a unicast destination. Linux replaces
+/// that header through its neighbor table, and so keeps the entry fresh.
+inline int redirect_to_next_hop(__sk_buff* skb, const NextHop& hop) {
+  // Otherwise the TAP device's receive queue selects the uplink's transmit queue.
+  skb->queue_mapping = 0;
+  return call_helper<BPF_FUNC_redirect_neigh, int>(hop.ifindex, &hop.family,
+                                                   int{sizeof(bpf_redir_neigh)}, uint64_t{0});
+}
+
+inline void count_kernel_frames(FastPathCounter counter, uint32_t segment_count) {
+  if (FastPathCounts* value = find_value(path_count_map, 0);
+      value != nullptr && counter < kFastPathCounterCount) {
+    value->counts[counter] += segment_count;
+  }
+}
+
+}  // namespace overlay::bridge::bpf
+#pragma clang attribute pop

@@ -1,0 +1,74 @@
+// The maps in which overlayd tells the classifier where the fast path may be used. Zeroed maps
+// select the slow path for everything.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+
+#include "bridge/steering_maps.h"
+
+namespace overlay::bridge {
+
+/// The path of a guest port's frames to and from other hosts.
+enum FastPathMode : uint8_t {
+  /// Through the bridge, a relay and overlayd.
+  kSlowPath,
+  /// Through the bridge. The classifier takes the place of the VXLAN device's tunnel.
+  kBridgedPath,
+  /// Directly between the port and the uplink.
+  kBypassPath,
+};
+
+/// What the classifier may do with the packets of one format that arrive on an uplink.
+enum ReceiveMode : uint8_t {
+  /// Leave them to overlayd's socket.
+  kReceiveSlow,
+  /// Pass them to the uplink's other filters and the IP stack, as VXLAN for the kernel's device.
+  kReceiveStack,
+  /// The same, or decapsulate them at the uplink.
+  kReceiveDirect,
+};
+
+struct FastPathModes {
+  ReceiveMode vxlan_receive_mode;
+  ReceiveMode geneve_receive_mode;
+  FastPathMode port_modes[kSlotCount];
+};
+
+/// Both ports are 0 in the key of a peer's first entry.
+struct NextHopKey {
+  wire::Ipv4Address peer;
+  uint16_t source_port;
+  uint16_t destination_port;
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
+  auto operator<=>(const NextHopKey&) const = default;
+};
+
+struct NextHop {
+  /// 0 if the next hop depends on the ports. The peer then has a further entry for each pair.
+  uint32_t ifindex;
+  /// Of that device.
+  uint32_t mtu;
+  /// The gateway, or the peer itself. These two have the layout of bpf_redir_neigh.
+  uint32_t family;
+  std::array<uint32_t, 4> address;
+
+  bool operator==(const NextHop&) const = default;
+};
+
+enum FastPathCounter : uint32_t {
+  kSentByBridge,
+  kSentByBypass,
+  kReceivedByBridge,
+  kReceivedByBypass,
+  kFastPathCounterCount,
+};
+
+/// In segments.
+struct FastPathCounts {
+  uint64_t counts[kFastPathCounterCount];
+};
+
+}  // namespace overlay::bridge
