@@ -33,6 +33,11 @@ constexpr uint64_t mix_bits(uint64_t value) {
   return (value ^ value >> 32) * 0xD6E8FEB86659FD93;
 }
 
+/// `ports` is 0 for a protocol without any.
+constexpr uint32_t hash_flow_fields(uint64_t addresses, uint8_t protocol, uint64_t ports) {
+  return mix_bits(addresses + (ports << 8 | protocol) * 0xC2B2AE3D27D4EB4F) >> 32;
+}
+
 /// `transport` starts at the header of `protocol`, or is empty for a later fragment.
 inline uint32_t hash_ip_flow(uint64_t addresses, uint8_t protocol, Bytes transport) {
   constexpr uint8_t kProtocolSctp = 132;
@@ -40,7 +45,7 @@ inline uint32_t hash_ip_flow(uint64_t addresses, uint8_t protocol, Bytes transpo
       (protocol == kProtocolTcp) | (protocol == kProtocolUdp) | (protocol == kProtocolSctp);
   const uint64_t ports =
       has_ports && transport.size() >= 4 ? load_big_endian<uint32_t>(transport.data()) : 0;
-  return mix_bits(addresses + (ports << 8 | protocol) * 0xC2B2AE3D27D4EB4F) >> 32;
+  return hash_flow_fields(addresses, protocol, ports);
 }
 
 /// `packet` has at least kIpv6HeaderSize bytes.
