@@ -61,6 +61,8 @@ def _build_execution_parser() -> argparse.ArgumentParser:
                         help="traffic processes on this machine (default: by VMs and rate)")
     parser.add_argument("--previous-release", type=Path, metavar="DIRECTORY",
                         help='the programs of the nodes with release = "previous"')
+    parser.add_argument("--profile", action="store_true",
+                        help="sample what the hosts wait for in each step, and print a table")
     parser.add_argument("--hugepages", action="store_true", help="for the guests' memory")
     return parser
 
@@ -140,7 +142,7 @@ def _build_options(arguments: argparse.Namespace, bin_directory: Path) -> Option
     options = Options(
         bin_directory, arguments.seed, _resolve_output_path(arguments.report, "--report"),
         _resolve_output_path(arguments.output_directory, "--output-directory"), arguments.capture,
-        arguments.hugepages, arguments.log_level, arguments.generators)
+        arguments.hugepages, arguments.profile, arguments.log_level, arguments.generators)
     if options.report_path and options.report_path.is_dir():
         raise ScenarioError(f"--report: {options.report_path} is a directory")
     if directory := options.output_directory:

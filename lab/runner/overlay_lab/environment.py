@@ -28,6 +28,7 @@ class Options:
     output_directory: Path | None = None
     capture: bool = False
     hugepages: bool = False
+    is_profiled: bool = False
     log_level: str = "info"
     generator_count: int | None = None
     machine_addresses: list[str] = field(default_factory=list)

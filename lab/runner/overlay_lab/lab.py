@@ -18,6 +18,7 @@ from .hosts import HostNode
 from .inventory import Inventory
 from .measures import CpuMeter, Measures, read_private_memory_mb
 from .nodes import Node
+from .phases import PhaseRecorder
 from .processes import CommandResult, run_command
 from .traffic import Traffic
 
@@ -40,7 +41,9 @@ class Lab:
         self.traffic = Traffic(environment, self.inventory)
         self.guest_devices = GuestDevices(environment, self.inventory)
         self.measures = Measures()
+        self.phases = PhaseRecorder(environment)
         self.hosts: dict[str, HostNode] = {}
+        self._command_pids: dict[str, int] = {}
         self.has_restored_store = asyncio.Event()
 
     def get_local_hosts(self, names: Iterable[str]) -> list[HostNode]:
@@ -134,11 +137,18 @@ class Lab:
         result = await run_command(
             [self.environment.get_program("overlay-adopt", host.release), command,
              "--host", host.name, *options],
-            host.name, self.control_plane.operator_environment)
+            host.name, self.control_plane.operator_environment,
+            on_start=lambda pid: self._command_pids.update({host.name: pid}))
+        self._command_pids.pop(host.name, None)
         log_path = self.environment.supervisor.log_directory / f"{host.name}.log"
         with log_path.open("a") as log:
             log.write(result.stdout + result.stderr)
         return result
+
+    def list_host_processes(self) -> dict[str, tuple[int | None, int | None]]:
+        """Returns the IDs of each host's overlayd and of its running overlay-adopt command."""
+        return {name: (host.process.pid if host.process and host.process.is_running else None,
+                       self._command_pids.get(name)) for name, host in self.hosts.items()}
 
     async def sample_disks_forever(self) -> None:
         """After a restore, the controller's status no longer shows which stage a host may be in."""

@@ -66,6 +66,7 @@ class Machines:
         self._contributions: dict[str, dict[int, Any]] = collections.defaultdict(dict)
         self._values: dict[str, asyncio.Future[Any]] = collections.defaultdict(asyncio.Future)
         self._is_closing = False
+        self.has_lost_machine = False
 
     async def connect(self, run_digest: str) -> None:
         """Joins the group. `run_digest` identifies the scenario, the seed and the options."""
@@ -119,6 +120,7 @@ class Machines:
             while True:
                 self._handle_message(index, await self._links[index].receive())
         except (OSError, EOFError):
+            self.has_lost_machine = True
             if not self._is_closing:
                 self._report_failure(f"the connection with {self.addresses[index]} was lost")
 
@@ -126,6 +128,7 @@ class Machines:
         key, value = message.get("key", ""), message["value"]
         match message["type"]:
             case "failure":
+                self.has_lost_machine = True
                 self._report_failure(str(value))
             case "clock_request":
                 self._links[sender].send(
@@ -188,6 +191,9 @@ class Machines:
         error_ns, offset_ns = min(samples)
         return offset_ns, error_ns
 
+    def prefix_address(self, message: str) -> str:
+        return f"{self.addresses[self.index]}: {message}" if self.count > 1 else message
+
     def expect_close(self) -> None:
         self._is_closing = True
 
@@ -196,5 +202,5 @@ class Machines:
         self.expect_close()
         for link in self._links.values():
             if failure is not None:
-                link.send({"type": "failure", "value": f"{self.addresses[self.index]}: {failure}"})
+                link.send({"type": "failure", "value": self.prefix_address(failure)})
             await link.close()

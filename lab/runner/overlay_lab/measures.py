@@ -50,6 +50,7 @@ class Measures:
     """One machine's measures. The lists of numbers have one entry for each host."""
 
     cold_start_s: float = 0.0
+    skipped_frames: int = 0
     idle_cpu_percent: list[float] = field(default_factory=list)
     load_cpu_percent: list[float] = field(default_factory=list)
     private_memory_mb: list[float] = field(default_factory=list)

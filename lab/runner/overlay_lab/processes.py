@@ -76,7 +76,8 @@ class CommandResult:
 
 async def run_command(arguments: Arguments, namespace: str | None = None,
                       environment: Mapping[str, str] | None = None,
-                      input_text: str = "") -> CommandResult:
+                      input_text: str = "",
+                      on_start: Callable[[int], object] = lambda pid: None) -> CommandResult:
     """Runs a program to its end. Cancellation kills it."""
     stdin, stdout, stderr = (tempfile.TemporaryFile("w+", dir=sandbox.WORK_DIRECTORY,
                                                     errors="replace") for _ in range(3))
@@ -85,6 +86,7 @@ async def run_command(arguments: Arguments, namespace: str | None = None,
         stdin.seek(0)
         child = _spawn(arguments, namespace, environment or {}, stdout.fileno(), stderr.fileno(),
                        stdin.fileno())
+        on_start(child.pid)
         try:
             exit_code = await asyncio.shield(_watch_exit(child))
         finally:

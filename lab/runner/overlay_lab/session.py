@@ -131,16 +131,28 @@ class Session:
         await self._scheduling_monitor.start()
 
     async def _run_traffic(self) -> str | None:
-        """On one machine a failed timeline is still judged, which helps to find the cause."""
+        """A timeline that fails on one machine ends on all, and its frames are still judged."""
+        async def wait_for_abort() -> None:
+            self._report_failure(await self._machines.wait_for_value("abort"))
+
+        abort_task = asyncio.create_task(wait_for_abort())
+        failure = None
         try:
             await self._run_phase(self._run_timeline())
         except LabError as error:
-            if self._machines.count > 1 or str(error) == "interrupted":
+            if self._machines.has_lost_machine or str(error) == "interrupted":
                 raise
-            self._failure = asyncio.get_running_loop().create_future()
-            self._environment.print_progress(f"the timeline failed: {error}")
-            return str(error)
-        return None
+            failure = str(error)
+            self._machines.announce("abort", self._machines.prefix_address(failure))
+            self._environment.print_progress(f"the timeline failed: {failure}")
+        finally:
+            abort_task.cancel()
+        self._failure = asyncio.get_running_loop().create_future()
+        # The machines have passed different numbers of the timeline's barriers.
+        self._context = Context(self._lab, "finish", {})
+        if not any(await self._run_phase(self._context.exchange(failure))):
+            return None
+        return str(await self._machines.wait_for_value("abort"))
 
     async def _run_timeline(self) -> None:
         environment, lab, table = self._environment, self._lab, self._scenario.table
@@ -152,6 +164,9 @@ class Session:
             monitors = [tasks.create_task(self._print_progress_forever()),
                         tasks.create_task(lab.sample_disks_forever()),
                         tasks.create_task(record_overflows_forever(environment, list(lab.hosts)))]
+            if environment.options.is_profiled:
+                monitors.append(tasks.create_task(
+                    lab.phases.sampler.sample_forever(lab.list_host_processes)))
             if self._machines.is_leader:
                 monitors.append(tasks.create_task(lab.sampler.sample_forever()))
             await self._run_steps()
@@ -221,6 +236,7 @@ class Session:
         await lab.traffic.send_to_all("stop")
         self._environment.print_progress("traffic stopped; waiting for frames in flight")
         await self._drain_traffic()
+        lab.measures.skipped_frames = (await lab.traffic.get_status())["frames_skipped"]
         await self._scheduling_monitor.stop()
         record_tenant_packets(self._environment, list(lab.hosts))
         final_stage = None

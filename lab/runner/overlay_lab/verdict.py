@@ -12,11 +12,13 @@ from .errors import LabError
 from .json_socket import JsonObject
 from .lab import Lab
 from .measures import summarize_values
+from .phases import format_phases, summarize_phases
 from .processes import run_command
 from .scenario import Scenario
 from .schema import Expectations
 
 CHECK_PASSED, CHECK_VIOLATION, CHECK_VOID = 0, 1, 3
+MIN_NAMED_DELAY_MS = 500
 
 
 async def _collect_files(lab: Lab, kind: str, paths: list[Path]) -> list[Path]:
@@ -45,6 +47,8 @@ async def judge_run(lab: Lab, scenario: Scenario, fabric_summary: JsonObject,
     results = await environment.machines.collect("results", {
         "history": environment.history, "fabric": fabric_summary, "cpu_count": os.cpu_count(),
         "measures": dataclasses.asdict(lab.measures), "hosts": len(lab.hosts),
+        "phases": lab.phases.export_phases(list(lab.hosts)),
+        "skipped_frames": lab.measures.skipped_frames,
         "clock_error_us": max(error_ns, environment.clock_error_ns) / 1000,
         "clock_drift_us": (offset_ns - environment.clock_offset_ns) / 1000})
     if not environment.machines.is_leader:
@@ -71,7 +75,27 @@ async def judge_run(lab: Lab, scenario: Scenario, fabric_summary: JsonObject,
                         else "void" if check.exit_code == CHECK_VOID else "passed")
     report_path.write_text(json.dumps(report, indent=2) + "\n")
     print(f"\n{check.stdout}{check.stderr}{_format_measures(report['measures'])}")
+    if report["void_reasons"]:
+        for address, machine in zip(environment.machines.addresses, report["machines"]):
+            if machine["overloads"]:
+                print(f"void on {address}: {', '.join(machine['overloads'])}")
+    if environment.options.is_profiled:
+        print(format_phases(report["measures"]["phases"]))
     return report
+
+
+def list_overloads(result: JsonObject) -> list[str]:
+    """Returns what one machine can have contributed to a void run."""
+    counters = result["fabric"]["counters"]
+    stall_ms = max((delay_ns for record in result["history"] if record["type"] == "scheduling_delay"
+                    for *_, delay_ns in record["samples"]), default=0) // 1_000_000
+    link_delay_ms = round(counters["link_delay_us"]["max"] / 1000)
+    return [text for is_present, text in (
+        (counters["overflow"], f"{counters['overflow']} packets overflowed its fabric"),
+        (result["skipped_frames"], f"its guests did not send {result['skipped_frames']} frames"),
+        (stall_ms >= MIN_NAMED_DELAY_MS, f"a thread waited {stall_ms} ms for a CPU"),
+        (link_delay_ms >= MIN_NAMED_DELAY_MS, f"a packet reached it {link_delay_ms} ms late"))
+        if is_present]
 
 
 def _describe_run(lab: Lab, scenario: Scenario, results: list[JsonObject]) -> JsonObject:
@@ -86,13 +110,16 @@ def _describe_run(lab: Lab, scenario: Scenario, results: list[JsonObject]) -> Js
     measures["control_packet_percent"] = (round(100 * control_count / tenant_count, 2)
                                           if tenant_count else None)
     measures["operator_commands"] = lab.measures.operator_commands
+    measures["phases"] = summarize_phases([result["phases"] for result in results])
     return {
         "scenario": scenario.name, "seed": lab.environment.options.seed,
         "hosts": len(fleet.hosts), "vms": len(fleet.vms), "networks": len(fleet.networks),
         "uplink": fleet.table.uplink, "workers": fleet.table.workers, "measures": measures,
         "machines": [{"cpu_percent": result["measures"]["other_cpu_percent"],
+                      "overloads": list_overloads(result),
                       **{key: value for key, value in result.items()
-                         if key not in ("history", "measures")}} for result in results]}
+                         if key not in ("history", "measures", "phases")}}
+                     for result in results]}
 
 
 def _list_unmet_expectations(expect: Expectations, report: JsonObject) -> list[str]:

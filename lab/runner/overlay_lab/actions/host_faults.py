@@ -133,10 +133,18 @@ class HostStep(Step):
         await self.run_on_hosts(context, context.resolve_names(self.hosts))
 
     async def run_on_hosts(self, context: Context, names: list[str]) -> None:
-        context.print_progress(f"{self.describe_action()}: {describe_names(names)}")
-        await gather_all((self.run_on_host(context, host)
-                          for host in context.lab.get_local_hosts(names)), self.parallel)
-        await context.synchronize()
+        description = f"{self.describe_action()}: {describe_names(names)}"
+        context.print_progress(description)
+        get_time_ns = context.environment.get_time_ns
+
+        async def run_and_record(host: HostNode) -> None:
+            start_ns = get_time_ns()
+            await self.run_on_host(context, host)
+            phase.intervals[host.name] = (start_ns, get_time_ns())
+
+        with context.lab.phases.record_phase(context.create_key(), description, False) as phase:
+            await gather_all(map(run_and_record, context.lab.get_local_hosts(names)), self.parallel)
+            await context.synchronize()
 
 
 def open_upgrade_record(context: Context, host: HostNode) -> JsonObject:

@@ -41,7 +41,8 @@ class OperatorStep(Step):
                 outcome = f"exit status {self.expect_status}" if self.expect_status else "confirmed"
                 context.print_progress(f"{description}: {outcome} after {duration_ms} ms")
 
-        await context.run_on_leader(run_command)
+        with context.lab.phases.record_phase(context.create_key(), description, True):
+            await context.run_on_leader(run_command)
 
 
 @register_action("overlayctl")
