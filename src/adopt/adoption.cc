@@ -14,12 +14,14 @@
 #include "adopt/fdb_sync.h"
 #include "adopt/preconditions.h"
 #include "adopt/uplink_check.h"
+#include "adopt/vxlan_port.h"
 #include "bridge/packet_hold.h"
 #include "bridge/port_binder.h"
 #include "common/file.h"
 #include "common/system_error.h"
 #include "io/bridge_tracking.h"
 #include "io/fragment_masks.h"
+#include "wire/udp_port.h"
 
 namespace overlay::adopt {
 namespace {
@@ -69,6 +71,9 @@ class Adoption {
         steering_(Steering::find_classifier()) {
     refuse_obsolete_classifier();
     get_address_holder(links_, view.address);
+    // A managed host already forwards on the fleet's port.
+    wire::set_vxlan_port(view.is_managed ? wire::resolve_vxlan_port(view.vxlan_port)
+                                         : select_vxlan_port(view, links_));
     // overlayd finishes the change of a command that was killed.
     if (steering_ && has_packet_hold(*steering_)) {
       wait_for_owner_change(make_change_options());
@@ -78,6 +83,12 @@ class Adoption {
   std::optional<OwnerChangeResult> take_over_host() {
     const bool is_adopted = steering_ && steering_->get_owner() == bridge::kOwnerDaemon;
     networks_ = read_vxlan_networks(netlink_, links_);
+    if (const uint16_t port = wire::get_vxlan_port(); port != wire::kKernelFormatInfo.udp_port) {
+      if (view_.vxlan_port == 0) {
+        options_.set_vxlan_port(port);
+      }
+      wait_for_vxlan_port(options_.paths.runtime_directory, port);
+    }
     LiveDaemon daemon = connect_to_live_daemon(options_.paths.runtime_directory, view_.address);
     const fs::path state_directory = get_state_directory();
     const std::optional<AdoptionRecord> saved_record =
@@ -180,14 +191,7 @@ class Adoption {
 
   /// overlayd would block these devices and their guests, so --force does not apply.
   void check_tunnel_ports() const {
-    std::vector<Link> tunnels;
-    std::ranges::copy_if(links_, std::back_inserter(tunnels), [&](const Link& link) {
-      return link.vxlan &&
-             std::ranges::count(networks_, link.vxlan->vni, &VxlanNetwork::vni) == 0 &&
-             std::ranges::any_of(view_.get_network(link.vxlan->vni).local_vms,
-                                 &LocalVm::is_adopted);
-    });
-    if (const auto problems = list_other_port_problems(tunnels); !problems.empty()) {
+    if (const auto problems = list_vm_port_problems(view_, links_); !problems.empty()) {
       throw RefusalError(fmt::format("the host's VMs would be cut off, even with --force:\n  {}",
                                      fmt::join(problems, "\n  ")));
     }
@@ -235,6 +239,7 @@ class Adoption {
                                                     daemon.receive_port, bridge::kOwnerKernel}));
     steering.get_state().is_being_removed = false;
     steering.get_state().host_address = view_.address;
+    steering.get_state().vxlan_port = wire::get_vxlan_port();
     steering.get_state().receive_port = daemon.receive_port;
     if (record.hook_type == bridge::HookType::kClsact &&
         steering.get_owner() == bridge::kOwnerKernel) {

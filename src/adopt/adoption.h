@@ -30,6 +30,8 @@ struct AdoptionOptions {
   ListEchoHosts list_echo_hosts;
   /// Records in the inventory whether the host is managed, and waits until that is in effect.
   std::function<void(bool is_managed)> set_managed;
+  /// Makes this port the fleet's. Throws RefusalError if another host disagrees.
+  std::function<void(uint16_t)> set_vxlan_port;
 };
 
 /// Excludes the other commands of this network namespace while the descriptor is open.

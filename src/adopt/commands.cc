@@ -13,11 +13,13 @@
 #include "adopt/import.h"
 #include "adopt/libvirt_hook.h"
 #include "adopt/preconditions.h"
+#include "adopt/vxlan_port.h"
 #include "common/address.h"
 #include "common/file.h"
 #include "common/toml_reader.h"
 #include "controller/identity.h"
 #include "inventory/inventory_file.h"
+#include "wire/udp_port.h"
 
 namespace overlay::adopt {
 namespace {
@@ -109,9 +111,7 @@ ctl::api::ChangeRequest make_managed_request(const Arguments& arguments, bool is
   return request;
 }
 
-void check_host_manageable(const Arguments& arguments) {
-  ctl::api::ChangeRequest request = make_managed_request(arguments, true);
-  request.set_is_dry_run(true);
+void request_precondition(const Arguments& arguments, const ctl::api::ChangeRequest& request) {
   try {
     ctl::OperatorClient(arguments.client).make_change(request, /*retries_refusal=*/true);
   } catch (const ctl::CallError& error) {
@@ -120,6 +120,19 @@ void check_host_manageable(const Arguments& arguments) {
     }
     throw;
   }
+}
+
+void check_host_manageable(const Arguments& arguments) {
+  ctl::api::ChangeRequest request = make_managed_request(arguments, true);
+  request.set_is_dry_run(true);
+  request_precondition(arguments, request);
+}
+
+void set_fleet_vxlan_port(const Arguments& arguments, uint16_t port) {
+  ctl::api::ChangeRequest request;
+  request.mutable_edit()->mutable_set_vxlan_port()->set_name(arguments.host_name);
+  request.mutable_edit()->mutable_set_vxlan_port()->set_port(port);
+  request_precondition(arguments, request);
 }
 
 std::set<uint32_t> list_echo_hosts(const Arguments& arguments) {
@@ -181,6 +194,7 @@ void run_adoption_command(const Arguments& arguments, decltype(take_over_host) c
     options.ignored_macs.insert(*mac);
   }
   options.check_manageable = [&] { check_host_manageable(arguments); };
+  options.set_vxlan_port = [&](uint16_t port) { set_fleet_vxlan_port(arguments, port); };
   options.list_echo_hosts = [&] { return list_echo_hosts(arguments); };
   options.set_managed = [&](bool is_managed) { set_host_managed(arguments, is_managed); };
   const std::optional<OwnerChangeResult> result = command(view, options);
@@ -213,6 +227,7 @@ void run_import(const Arguments& arguments) {
   }
   Netlink netlink;
   const std::vector<Link> links = netlink.list_links();
+  wire::set_vxlan_port(select_vxlan_port({}, links));
   const std::vector<VxlanNetwork> networks = read_vxlan_networks(netlink, links);
   for (const std::string& problem : list_other_port_problems(links)) {
     spdlog::warn("not imported: {}", problem);

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "adopt/refusal_error.h"
 #include "common/address.h"
@@ -12,6 +13,8 @@ namespace overlay::adopt {
 namespace {
 
 constexpr auto kStatusTimeout = std::chrono::seconds(10);
+constexpr auto kRestartTimeout = std::chrono::seconds(10);
+constexpr auto kPollInterval = std::chrono::milliseconds(10);
 constexpr auto kBindTimeout = std::chrono::seconds(120);
 
 nlohmann::json request_status(daemon::AdminChannel& channel) {
@@ -56,6 +59,25 @@ LiveDaemon connect_to_live_daemon(const std::filesystem::path& runtime_directory
   }
   return {std::move(*channel), status.at("vxlan_receive_port"), status.at("underlay_mtu"),
           !status.at("dscp_classes").empty()};
+}
+
+void wait_for_vxlan_port(const std::filesystem::path& runtime_directory, uint16_t port) {
+  const auto deadline = std::chrono::steady_clock::now() + kRestartTimeout;
+  std::string cause;
+  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
+    try {
+      const nlohmann::json status = read_daemon_status(runtime_directory);
+      if (status.value("vxlan_port", 0) == port && status.at("is_live") &&
+          status.at("is_connected")) {
+        return;
+      }
+      cause = "it is of an earlier release, or has no controller";
+    } catch (const std::runtime_error& error) {
+      cause = error.what();
+    }
+  }
+  throw RefusalError(
+      fmt::format("overlayd does not use the fleet's VXLAN port {}: {}", port, cause));
 }
 
 std::vector<std::string> LiveDaemon::bind_ports() {

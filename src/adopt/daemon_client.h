@@ -31,6 +31,9 @@ struct LiveDaemon {
 LiveDaemon connect_to_live_daemon(const std::filesystem::path& runtime_directory,
                                   uint32_t host_address);
 
+/// overlayd starts again when it learns a new `port`. Throws RefusalError after a timeout.
+void wait_for_vxlan_port(const std::filesystem::path& runtime_directory, uint16_t port);
+
 /// Returns the output of `overlayd status --json`. Throws std::runtime_error if it does not run.
 nlohmann::json read_daemon_status(const std::filesystem::path& runtime_directory);
 

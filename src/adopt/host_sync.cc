@@ -6,9 +6,11 @@
 #include "adopt/adoption.h"
 #include "adopt/preconditions.h"
 #include "adopt/underlay_check.h"
+#include "adopt/vxlan_port.h"
 #include "bridge/tunnel_settings.h"
 #include "common/address.h"
 #include "common/file.h"
+#include "wire/udp_port.h"
 
 namespace overlay::adopt {
 namespace {
@@ -18,7 +20,8 @@ std::string describe_layout_problems(const HostView& view, std::vector<Link> lin
     return link.vxlan && !view.networks_by_vni.contains(link.vxlan->vni) &&
            link.master_ifindex == 0;
   });
-  const std::vector<std::string> problems = bridge::list_layout_problems(links);
+  std::vector<std::string> problems = bridge::list_layout_problems(links);
+  std::ranges::move(list_vm_port_problems(view, links), std::back_inserter(problems));
   return problems.empty() ? "" : fmt::format("not synchronized: {}", fmt::join(problems, "\n  "));
 }
 
@@ -62,6 +65,7 @@ std::optional<SyncResult> HostSync::apply_view(const HostView& view) {
   Netlink netlink;
   const std::vector<Link> links = netlink.list_links();
   get_address_holder(links, view.address);
+  wire::set_vxlan_port(select_vxlan_port(view, links));
   const std::vector<VxlanNetwork> networks = read_usable_networks(netlink, links);
   const FdbPlan plan = plan_fdb_changes(view, networks, options_.is_forced);
   if (!options_.is_forced && !view.has_only_peers) {

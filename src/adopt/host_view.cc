@@ -60,6 +60,7 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
     }
     address_by_host[host.name()] = host.address();
     view.fleet_addresses.insert(host.address());
+    view.vxlan_port = std::max<uint16_t>(view.vxlan_port, host.vxlan_port());
   }
   if (!address_by_host.contains(host_name)) {
     throw common::InputError("the inventory has no host '" + host_name + "'");

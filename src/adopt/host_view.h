@@ -56,6 +56,8 @@ struct NetworkView {
 struct HostView {
   uint32_t address = 0;
   bool is_managed = false;
+  /// The fleet's, or 0 while no host has named one.
+  uint16_t vxlan_port = 0;
   /// The VMs whose move from or to this host has not finished.
   std::vector<std::string> moving_vms;
   /// The addresses of all known hosts.

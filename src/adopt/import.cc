@@ -7,10 +7,10 @@
 
 #include "adopt/host_view.h"
 #include "bridge/port_identity.h"
-#include "bridge/steering_maps.h"
 #include "common/address.h"
 #include "common/toml_reader.h"
 #include "inventory/validation.h"
+#include "wire/udp_port.h"
 
 namespace overlay::adopt {
 namespace {
@@ -32,7 +32,7 @@ uint32_t select_address(const ImportOptions& options, std::span<const VxlanNetwo
     throw InputError(
         fmt::format("no bridge has a VXLAN device on UDP port {}; pass --address to import the "
                     "host without VMs",
-                    bridge::kVxlanUdpPort));
+                    wire::get_vxlan_port()));
   }
   std::set<uint32_t> addresses;
   for (const VxlanNetwork& network : networks) {
@@ -131,6 +131,28 @@ void import_network(const ImportOptions& options, const VxlanNetwork& vxlan_netw
   }
 }
 
+void import_vxlan_port(const schema::InventorySpec& inventory, schema::Host& host) {
+  const uint16_t port = wire::get_vxlan_port();
+  for (const schema::Host& other : inventory.hosts()) {
+    const auto is_adopted_there = [&](const schema::VmSpec& spec) {
+      return spec.host() == other.name() && spec.vm().port_type() == schema::PORT_TYPE_ADOPTED;
+    };
+    const uint16_t other_port = wire::resolve_vxlan_port(other.vxlan_port());
+    if (other_port != port &&
+        (other.vxlan_port() != 0 ||
+         (&other != &host && std::ranges::any_of(inventory.vms(), is_adopted_there)))) {
+      throw InputError(
+          fmt::format("a fleet has one vxlan_port, but the inventory has {} for host {}, and the "
+                      "VXLAN devices of "
+                      "host {} have {}",
+                      other_port, other.name(), host.name(), port));
+    }
+  }
+  if (port != wire::kKernelFormatInfo.udp_port) {
+    host.set_vxlan_port(port);
+  }
+}
+
 }  // namespace
 
 void import_host(const ImportOptions& options, std::span<const Link> links,
@@ -153,6 +175,9 @@ void import_host(const ImportOptions& options, std::span<const Link> links,
     throw InputError(fmt::format("host {} has the address {} in the inventory, but this is {}",
                                  host.name(), common::format_ipv4(host.address()),
                                  common::format_ipv4(address)));
+  }
+  if (!networks.empty()) {
+    import_vxlan_port(inventory, host);
   }
   const HostView view = build_host_view(inventory, options.host_name);
   for (const VxlanNetwork& network : networks) {

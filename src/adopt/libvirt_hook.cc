@@ -11,8 +11,10 @@
 #include "adopt/daemon_client.h"
 #include "adopt/refusal_error.h"
 #include "bridge/adoption_record.h"
+#include "bridge/steering.h"
 #include "common/address.h"
 #include "common/toml_reader.h"
+#include "wire/udp_port.h"
 
 namespace overlay::adopt {
 namespace {
@@ -77,6 +79,9 @@ void wait_for_domain_ports(const std::string& domain_xml, const DaemonPaths& pat
   pugi::xml_document document;
   if (const pugi::xml_parse_result result = document.load_string(domain_xml.c_str()); !result) {
     throw common::InputError(fmt::format("the domain's XML is invalid: {}", result.description()));
+  }
+  if (const std::optional<Steering> steering = Steering::find_classifier()) {
+    wire::set_vxlan_port(steering->get_state().vxlan_port);
   }
   const std::vector<VxlanNetwork> networks =
       bridge::find_vxlan_networks(Netlink().list_links(), {});

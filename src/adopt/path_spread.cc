@@ -14,6 +14,7 @@
 #include "io/probe/echo_prober.h"
 #include "io/probe/probe_socket.h"
 #include "wire/checksum.h"
+#include "wire/udp_port.h"
 
 namespace overlay::adopt {
 namespace {
@@ -33,7 +34,7 @@ class PathProber {
  public:
   explicit PathProber(uint32_t host_address)
       : host_address_(host_address), socket_(io::open_probe_socket(IPPROTO_TCP, host_address)) {
-    io::filter_source_port(socket_, bridge::kVxlanUdpPort);
+    io::filter_source_port(socket_, wire::get_vxlan_port());
   }
 
   void run_round(const std::set<uint32_t>& peers) {
@@ -74,7 +75,7 @@ class PathProber {
   void send_probe(uint32_t peer, uint16_t source_port) {
     tcphdr header{};
     header.source = htons(source_port);
-    header.dest = htons(bridge::kVxlanUdpPort);
+    header.dest = htons(wire::get_vxlan_port());
     header.seq = htonl(sequence_number_);
     header.doff = sizeof header / 4;
     header.syn = 1;
@@ -163,7 +164,7 @@ std::map<uint32_t, protocol::PeerPaths> measure_peer_paths(
         fmt::join(
             std::span(unmeasured_peers).first(std::min(unmeasured_peers.size(), kMaxNamedCount)),
             ", "),
-        bridge::kVxlanUdpPort);
+        wire::get_vxlan_port());
   }
   return paths;
 }

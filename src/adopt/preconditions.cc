@@ -14,6 +14,7 @@
 #include "bridge/port_identity.h"
 #include "bridge/tunnel_settings.h"
 #include "common/address.h"
+#include "wire/udp_port.h"
 
 namespace overlay::adopt {
 namespace {
@@ -216,14 +217,24 @@ std::vector<VxlanNetwork> read_usable_networks(Netlink& netlink, std::span<const
 std::vector<std::string> list_other_port_problems(std::span<const Link> links) {
   std::vector<std::string> problems;
   for (const Link& link : links) {
-    if (link.vxlan && link.vxlan->udp_port != bridge::kVxlanUdpPort && link.master_ifindex != 0) {
+    if (link.vxlan && link.vxlan->udp_port != wire::get_vxlan_port() && link.master_ifindex != 0) {
       problems.push_back(
-          fmt::format("VXLAN device {} has dstport {}, and overlayd uses only {}: the kernel would "
+          fmt::format("VXLAN device {} has dstport {}, and the fleet uses {}: the kernel would "
                       "keep carrying its frames, past the tag rules",
-                      link.name, link.vxlan->udp_port, bridge::kVxlanUdpPort));
+                      link.name, link.vxlan->udp_port, wire::get_vxlan_port()));
     }
   }
   return problems;
+}
+
+std::vector<std::string> list_vm_port_problems(const HostView& view, std::span<const Link> links) {
+  const std::vector<VxlanNetwork> networks = bridge::find_vxlan_networks(links, {});
+  std::vector<Link> tunnels;
+  std::ranges::copy_if(links, std::back_inserter(tunnels), [&](const Link& link) {
+    return link.vxlan && std::ranges::count(networks, link.vxlan->vni, &VxlanNetwork::vni) == 0 &&
+           std::ranges::any_of(view.get_network(link.vxlan->vni).local_vms, &LocalVm::is_adopted);
+  });
+  return list_other_port_problems(tunnels);
 }
 
 std::vector<std::string> list_take_over_problems(const TakeOverContext& context,

@@ -17,7 +17,10 @@ std::vector<VxlanNetwork> read_vxlan_networks(Netlink& netlink, std::span<const 
 /// Leaves out the networks that have such a layout.
 std::vector<VxlanNetwork> read_usable_networks(Netlink& netlink, std::span<const Link> links);
 
-/// The bridges whose VXLAN device uses a UDP port other than 4789.
+/// Those of list_other_port_problems() that are the only VXLAN device of a local VM.
+std::vector<std::string> list_vm_port_problems(const HostView& view, std::span<const Link> links);
+
+/// The bridges whose VXLAN device uses another UDP port than the fleet's.
 std::vector<std::string> list_other_port_problems(std::span<const Link> links);
 
 struct TakeOverContext {

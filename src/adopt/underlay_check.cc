@@ -12,6 +12,7 @@
 #include "io/ipsec_policies.h"
 #include "io/socket_option.h"
 #include "io/udp/socket.h"
+#include "wire/udp_port.h"
 
 namespace overlay::adopt {
 namespace {
@@ -26,7 +27,7 @@ constexpr size_t kMaxProblemCount = 16;
 uint32_t get_route_source(uint32_t peer, int ifindex) {
   const common::FileDescriptor socket = io::udp::create_socket();
   io::set_socket_option(socket.get(), SOL_SOCKET, SO_BINDTOIFINDEX, ifindex);
-  sockaddr_in address = io::udp::make_socket_address(peer, bridge::kVxlanUdpPort);
+  sockaddr_in address = io::udp::make_socket_address(peer, wire::get_vxlan_port());
   auto* generic_address = reinterpret_cast<sockaddr*>(&address);
   socklen_t size = sizeof address;
   return connect(socket.get(), generic_address, size) == 0 &&

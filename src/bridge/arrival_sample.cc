@@ -7,6 +7,7 @@
 #include "bridge/bpf_map.h"
 #include "bridge/bpf_object.h"
 #include "io/socket_option.h"
+#include "wire/udp_port.h"
 
 OVERLAY_EMBED_FILE(arrival_sample_object, BPF_OBJECT_PATH);
 
@@ -17,6 +18,7 @@ std::vector<Arrival> sample_arrivals(std::chrono::milliseconds duration) {
   const common::FileDescriptor program =
       BpfObject({arrival_sample_object_begin, arrival_sample_object_end}, {}, kOperation)
           .open_program("overlay_sample");
+  HashMap<uint32_t, uint32_t>(program.get(), "port_map").set_entry(0, wire::get_vxlan_port());
   {
     const auto socket = common::check_descriptor(
         ::socket(AF_INET, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_UDP), kOperation);

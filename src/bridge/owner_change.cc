@@ -7,6 +7,7 @@
 #include "bridge/bpf_object.h"
 #include "bridge/clsact_qdisc.h"
 #include "common/address.h"
+#include "wire/udp_port.h"
 
 OVERLAY_EMBED_FILE(hand_back_object, BPF_OBJECT_PATH);
 
@@ -134,7 +135,8 @@ void OwnerChange::check_capacity() const {
         "wait {} ms. Let that peer answer TCP to port {}, pass --path-delay-spread-us, or raise "
         "hold_capacity_mib (--force proceeds, and may lose frames)",
         total_bytes / (1 << 20), limit >> 20, common::format_ipv4(largest_holder.second),
-        peers_.at(largest_holder.second).drain.get_expected_duration() / 1ms, kVxlanUdpPort));
+        peers_.at(largest_holder.second).drain.get_expected_duration() / 1ms,
+        wire::get_vxlan_port()));
   }
 }
 

@@ -12,6 +12,7 @@
 #include "bridge/device_identity.h"
 #include "bridge/residency.h"
 #include "bridge/tap_marks.h"
+#include "wire/udp_port.h"
 
 namespace overlay::bridge {
 namespace {
@@ -145,9 +146,9 @@ bool may_tunnel_guest_of(const VxlanNetwork& bridge, uint32_t vni, const Adopted
 }
 
 std::string describe_blocked_tunnel(const Link& tunnel, const Link& bridge) {
-  const std::string cause = tunnel.vxlan && tunnel.vxlan->udp_port != kVxlanUdpPort
-                                ? fmt::format("it has dstport {}, and overlayd uses only {}",
-                                              tunnel.vxlan->udp_port, kVxlanUdpPort)
+  const std::string cause = tunnel.vxlan && tunnel.vxlan->udp_port != wire::get_vxlan_port()
+                                ? fmt::format("it has dstport {}, and the fleet uses {}",
+                                              tunnel.vxlan->udp_port, wire::get_vxlan_port())
                                 : "overlayd replaces only one VXLAN device for each bridge";
   return fmt::format("{} device {} of bridge {} is blocked: {}", tunnel.kind, tunnel.name,
                      bridge.name, cause);

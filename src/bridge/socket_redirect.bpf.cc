@@ -1,4 +1,4 @@
-// Gives a packet for UDP port 4789 to overlayd's socket instead of the kernel's VXLAN socket. That
+// Gives a VXLAN packet to overlayd's socket instead of the kernel's VXLAN socket. That
 // happens at the socket lookup, so IPsec, NAT and the firewall treat the packet as they did before.
 //
 // A lookup program sees no payload, and it also runs for tunnel GRO, which corrupts a merged packet
@@ -37,7 +37,8 @@ extern "C" [[gnu::section("socket")]] int overlay_select(__sk_buff* skb) {
   alignas(8) uint8_t tunnel[kTunnelHeaderSize];
   const uint32_t verdict = skb->tc_index;
   if (verdict == kVerdictKernel || load_bytes(skb, 0, ip, sizeof ip) != 0 ||
-      load_bytes(skb, (ip[0] & 0x0f) * 4, tunnel, sizeof tunnel) != 0 || !is_vxlan_packet(tunnel)) {
+      load_bytes(skb, (ip[0] & 0x0f) * 4, tunnel, sizeof tunnel) != 0 ||
+      !is_vxlan_packet(tunnel, state->vxlan_port)) {
     return 0;
   }
   const bool is_owner = state->owner == kOwnerDaemon;
@@ -56,7 +57,9 @@ extern "C" [[gnu::section("socket")]] int overlay_select(__sk_buff* skb) {
 }
 
 extern "C" [[gnu::section("sk_lookup")]] int overlay_lookup(bpf_sk_lookup* lookup) {
-  if (lookup->local_port != kVxlanUdpPort || lookup->protocol != kProtocolUdp) {
+  const volatile SteeringState* state = find_value(state_map, 0);
+  if (state == nullptr || lookup->local_port != state->vxlan_port ||
+      lookup->protocol != kProtocolUdp) {
     return SK_PASS;
   }
   Ipv4Address* pending = find_value(pending_map, 0);

@@ -14,7 +14,7 @@ namespace {
 using common::check_descriptor;
 using common::check_system_call;
 
-constexpr std::string_view kOperation = "redirect UDP port 4789 to overlayd's socket";
+constexpr std::string_view kOperation = "redirect VXLAN's UDP port to overlayd's socket";
 
 uint32_t get_state_map_id(const Steering& steering) {
   bpf_map_info info{};

@@ -14,6 +14,7 @@
 #include "bridge/bpf_object.h"
 #include "bridge/vxlan_network.h"
 #include "io/bridge_port_filter.h"
+#include "wire/udp_port.h"
 
 OVERLAY_EMBED_FILE(steering_object, BPF_OBJECT_PATH);
 
@@ -68,6 +69,7 @@ Steering::Steering(common::FileDescriptor ingress_program, common::FileDescripto
           map_array(ingress_program_.get(), "slot_map", kSlotCount * sizeof(SteeringSlot)))),
       devices_(ingress_program_.get(), "device_map"),
       addresses_(ingress_program_.get(), "address_map") {
+  state_->vxlan_port = wire::resolve_vxlan_port(state_->vxlan_port);
   map_receiver_sets();
 }
 
@@ -91,6 +93,7 @@ Steering Steering::install_classifier(Netlink& netlink, const Settings& settings
   steering.state_->hook_type = static_cast<uint8_t>(settings.hook_type);
   steering.state_->host_address = settings.host_address;
   steering.state_->receive_port = settings.receive_port;
+  steering.state_->vxlan_port = wire::get_vxlan_port();
   steering.state_->owner = settings.owner;
   // overlayd outlives a hand-back, so the phases must not repeat those of the last classifier.
   steering.state_->peer_change_count = static_cast<uint32_t>(

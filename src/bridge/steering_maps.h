@@ -10,8 +10,6 @@ namespace overlay::bridge {
 
 /// The layout of these maps. They stay in the kernel while the programs are upgraded.
 inline constexpr uint32_t kSteeringVersion = 4;
-/// The UDP port of the kernel's VXLAN devices.
-inline constexpr uint16_t kVxlanUdpPort = wire::kKernelFormatInfo.udp_port;
 
 /// Each uplink and guest port has a slot. A held packet carries its slot as a VLAN ID.
 inline constexpr uint32_t kSlotCount = 4095;
@@ -241,6 +239,8 @@ struct SteeringState {
   uint8_t unused_byte;
   /// A hand-back is detaching the classifier, so overlayd must not attach it.
   bool is_being_removed;
+  /// The UDP port of the kernel's VXLAN devices. Release 0.4.0 leaves it 0.
+  uint16_t vxlan_port;
   /// Identifies the programs that every device has.
   uint32_t program_checksum;
 };

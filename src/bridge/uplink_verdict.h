@@ -15,9 +15,9 @@ inline constexpr uint32_t kVerdictKernel = 0x3f4b;
 /// The UDP and VXLAN headers of a packet.
 inline constexpr uint32_t kTunnelHeaderSize = wire::kUdpHeaderSize + 8;
 
-[[gnu::always_inline]] inline bool is_vxlan_packet(const uint8_t* tunnel) {
+[[gnu::always_inline]] inline bool is_vxlan_packet(const uint8_t* tunnel, uint16_t vxlan_port) {
   constexpr uint8_t kValidVniFlag = 0x08;
-  return wire::load_big_endian<uint16_t>(tunnel + 2) == kVxlanUdpPort &&
+  return wire::load_big_endian<uint16_t>(tunnel + 2) == vxlan_port &&
          (tunnel[wire::kUdpHeaderSize] & kValidVniFlag) != 0;
 }
 

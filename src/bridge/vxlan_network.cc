@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <set>
 
-#include "bridge/steering_maps.h"
+#include "wire/udp_port.h"
 
 namespace overlay::bridge {
 namespace {
 
-bool is_tunnel(const Link& link) { return link.vxlan && link.vxlan->udp_port == kVxlanUdpPort; }
+bool is_tunnel(const Link& link) {
+  return link.vxlan && link.vxlan->udp_port == wire::get_vxlan_port();
+}
 
 template <typename Predicate>
 const Link* find_link_if(std::span<const Link> links, Predicate predicate) {

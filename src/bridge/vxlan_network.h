@@ -21,15 +21,15 @@ struct VxlanNetwork {
   std::vector<FdbEntry> fdb_entries;
 };
 
-/// Returns the bridges that have a VXLAN device on UDP port 4789, in VNI order.
+/// Returns the bridges that have a VXLAN device on the fleet's UDP port, in VNI order.
 std::vector<VxlanNetwork> find_vxlan_networks(std::span<const Link> links,
                                               std::span<const FdbEntry> fdb_entries);
 
 /// Returns the network of a bridge that has no VXLAN device.
 VxlanNetwork read_bridge(const Link& bridge, uint32_t vni, std::span<const Link> links);
 
-/// Returns one sentence for each VXLAN device on UDP port 4789 that does not have one VNI and one
-/// bridge to itself.
+/// Returns one sentence for each VXLAN device on the fleet's UDP port that does not have one VNI
+/// and one bridge to itself.
 std::vector<std::string> list_layout_problems(std::span<const Link> links);
 
 /// True for a device that encapsulates Ethernet frames.

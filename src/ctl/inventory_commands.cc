@@ -31,6 +31,7 @@ struct Arguments {
   bool is_unmanaged = false;
   bool is_exempt = false;
   uint32_t underlay_mtu = 0;
+  uint16_t vxlan_port = 0;
   uint32_t vni = 0;
   std::string default_verdict;
   std::vector<std::string> rules;
@@ -223,6 +224,7 @@ class InventoryCommands {
           host.set_unmanaged(arguments.is_unmanaged || arguments.is_exempt);
           host.set_exempt(arguments.is_exempt);
           host.set_underlay_mtu(arguments.underlay_mtu);
+          host.set_vxlan_port(arguments.vxlan_port);
         });
     add.add_option("--address", arguments_->address, "Underlay IPv4 address")->required();
     add.add_option("--rack", arguments_->rack, "Rack name");
@@ -230,6 +232,7 @@ class InventoryCommands {
     const std::string exempt_help = "An unmanaged host that keeps the old format for good";
     add.add_flag("--exempt", arguments_->is_exempt, exempt_help);
     add.add_option("--underlay-mtu", arguments_->underlay_mtu, "MTU toward an unmanaged host");
+    add.add_option("--vxlan-port", arguments_->vxlan_port, "UDP port of the whole fleet's VXLAN");
 
     add_edit(group, "remove", "Remove a host that has no VMs",
              [](const Arguments& arguments, auto& edit) {

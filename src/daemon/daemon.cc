@@ -133,6 +133,10 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
     trim_timer_.start(kTrimDelay);
     return;
   }
+  // After a restart, the process has a port that may be newer than the saved tables.
+  if (mode == StartMode::kColdStart) {
+    wire::set_vxlan_port(host_.state.get_tables().get_vxlan_port());
+  }
   const StateFile::CopyStatus copy_status = state_file_.read_copy_status();
   if (copy_status == StateFile::CopyStatus::kProvisional) {
     provisional_tables_.restore_mark();
@@ -535,6 +539,15 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
   std::unique_lock tables_lock(tables_mutex_);
   const HostState::Changes changes = host_.state.on_controller_message(message);
   tables_lock.unlock();
+  if (const uint16_t port = host_.state.get_tables().get_vxlan_port();
+      message.has_tables() && port != wire::get_vxlan_port()) {
+    spdlog::info("the fleet's VXLAN port is {}", port);
+    wire::set_vxlan_port(port);
+    // The uplinks have the previous port. The controller changes it only while no host forwards.
+    if (host_.data_plane || start_check_) {
+      throw RestartRequest();
+    }
+  }
   if (message.has_tables()) {
     table_source_ = TableSource::kController;
     start_error_.clear();

@@ -23,7 +23,8 @@ namespace overlay::daemon {
 
 class Daemon {
  public:
-  enum class StartMode : bool { kColdStart, kHandover };
+  /// kRestart follows a RestartRequest in the same process.
+  enum class StartMode : uint8_t { kColdStart, kRestart, kHandover };
 
   /// `on_ready` runs once the host is live.
   Daemon(const Config& config, const wire::CodecTable& codecs, StartMode mode, Task on_ready);

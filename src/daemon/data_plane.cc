@@ -77,8 +77,7 @@ datapath::EngineConfig DataPlane::make_engine_config(
           .dscp_classes = config.dscp_classes,
           .hold_capacity_bytes = config.hold_capacity_bytes,
           .runtime_record = record,
-          .shares_kernel_port = udp_config != nullptr &&
-                                udp_config->vxlan_receive_port != wire::kKernelFormatInfo.udp_port};
+          .shares_kernel_port = udp_config != nullptr && udp_config->shares_vxlan_port()};
 }
 
 DataPlane::DataPlane(const Dependencies& dependencies,

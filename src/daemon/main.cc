@@ -69,9 +69,8 @@ common::FileDescriptor detach_process() {
 std::optional<std::string> find_classifier_conflict(const Config& config) {
   const auto* uplink = std::get_if<io::UdpUplinkConfig>(&config.uplink.device);
   try {
-    return uplink != nullptr && uplink->vxlan_receive_port != bridge::kVxlanUdpPort
-               ? bridge::find_obsolete_classifier()
-               : std::nullopt;
+    return uplink != nullptr && uplink->shares_vxlan_port() ? bridge::find_obsolete_classifier()
+                                                            : std::nullopt;
   } catch (const std::system_error&) {
     // AdoptedPorts reports the missing capability as the host's error.
     return std::nullopt;
@@ -106,13 +105,13 @@ int run_daemon(Config config, Daemon::StartMode mode, bool should_detach) {
     }
   };
   while (true) {
-    if (mode == Daemon::StartMode::kColdStart) {
+    if (mode != Daemon::StartMode::kHandover) {
       DescriptorStoreClient(config.runtime_directory).announce_start();
     }
     try {
       Daemon(config, kBuildCodecs, mode, report_ready).run_forever();
     } catch (const RestartRequest&) {
-      mode = Daemon::StartMode::kColdStart;
+      mode = Daemon::StartMode::kRestart;
     } catch (const ExitError& error) {
       spdlog::log(error.get_exit_status() == 0 ? spdlog::level::info : spdlog::level::err, "{}",
                   error.what());

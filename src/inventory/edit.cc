@@ -7,6 +7,7 @@
 #include <span>
 
 #include "inventory/validation.h"
+#include "inventory/vxlan_port.h"
 #include "protocol/membership/vm_identity.h"
 #include "protocol/migration/move_steps.h"
 
@@ -121,9 +122,11 @@ class ChangePlanner {
   schema::InventoryChange plan(const InventoryEdit& edit) && {
     forces_moves_ = edit.forces_moves();
     plan_edit(edit);
+    const Inventory empty_inventory;
+    spread_vxlan_port(is_recovery_ ? empty_inventory : inventory_, change_);
     if (is_recovery_) {
       // The change lists every entry, and nothing of the backup may stand in its way.
-      validate_change(Inventory(), get_written_entries());
+      validate_change(empty_inventory, get_written_entries());
       supersede_lost_tables();
     } else {
       validate_change(inventory_, change_);
@@ -201,6 +204,11 @@ class ChangePlanner {
         host.set_reports_ports(edit.set_reports_ports().value());
         return write_host(host);
       }
+      case InventoryEdit::kSetVxlanPort: {
+        schema::Host host = get_host(inventory_, edit.set_vxlan_port().name()).host;
+        host.set_vxlan_port(edit.set_vxlan_port().port());
+        return write_host(host);
+      }
       case InventoryEdit::kRemoveNetwork:
         return remove_network(edit.remove_network());
       case InventoryEdit::kSetOmitTagsToFit: {
@@ -239,7 +247,15 @@ class ChangePlanner {
     return require_entry(inventory_.find_network(name), "network", name);
   }
 
-  void write_host(schema::Host host) {
+  schema::Host fill_vxlan_port(schema::Host host) const {
+    if (host.vxlan_port() == 0) {
+      host.set_vxlan_port(get_vxlan_port(inventory_));
+    }
+    return host;
+  }
+
+  void write_host(const schema::Host& listed_host) {
+    schema::Host host = fill_vxlan_port(listed_host);
     const HostEntry* current = inventory_.find_host(host.name());
     if (host.unmanaged()) {
       host.clear_adoption();
@@ -295,7 +311,7 @@ class ChangePlanner {
       validate_host(host);
       const HostEntry* current = inventory_.find_host(host.name());
       check_is_new("host", host.name(), listed_hosts_.emplace(host.name(), &host).second,
-                   current != nullptr && !is_equal(current->host, host));
+                   current != nullptr && !is_equal(current->host, fill_vxlan_port(host)));
       listed_addresses_.insert(host.address());
       write_host(host);
     }

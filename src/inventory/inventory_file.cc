@@ -55,6 +55,7 @@ void read_host(TomlReader& table, schema::Host& host) {
   host.set_exempt(table.get<bool>("exempt", false));
   host.set_unmanaged(!table.get<bool>("managed", !host.exempt()));
   host.set_underlay_mtu(table.get_integer<uint32_t>("underlay_mtu", kMinUnderlayMtu, kMaxMtu, 0));
+  host.set_vxlan_port(table.get_integer<uint32_t>("vxlan_port", 1, UINT16_MAX, 0));
 }
 
 void read_network(TomlReader& table, schema::Network& network) {
@@ -129,6 +130,7 @@ void append_host(std::string& text, const schema::Host& host) {
   text += host.unmanaged() ? "managed = false\n" : "";
   text += host.exempt() ? "exempt = true\n" : "";
   text += host.underlay_mtu() != 0 ? fmt::format("underlay_mtu = {}\n", host.underlay_mtu()) : "";
+  text += host.vxlan_port() != 0 ? fmt::format("vxlan_port = {}\n", host.vxlan_port()) : "";
 }
 
 void append_network(std::string& text, const schema::Network& network) {

@@ -292,6 +292,11 @@ void validate_host(const schema::Host& host) {
     reject(fmt::format("rack '{}' must have 1 to {} {}", escape_text(host.rack()), kMaxNameLength,
                        kNameRule));
   }
+  if (host.vxlan_port() > UINT16_MAX || host.vxlan_port() == wire::kFormatHistory[1].udp_port ||
+      wire::is_lane_port(host.vxlan_port())) {
+    reject(fmt::format("vxlan_port {} is no UDP port, or is that of Geneve or of a lane",
+                       host.vxlan_port()));
+  }
   if (host.exempt() && !host.unmanaged()) {
     reject("only an unmanaged host can be exempt");
   }

@@ -7,6 +7,7 @@
 #include "datapath/uplink.h"
 #include "io/copy.h"
 #include "wire/headers.h"
+#include "wire/udp_port.h"
 
 namespace overlay::io {
 
@@ -14,7 +15,7 @@ inline std::optional<wire::Format> find_format(uint16_t udp_port) {
   // No branch depends on which format matches, which is unpredictable in a mixed fleet.
   uint32_t matches = 0;
   for (const wire::Format format : wire::kFormats) {
-    matches |= uint32_t{wire::kFormatInfo[format].udp_port == udp_port} << format;
+    matches |= uint32_t{wire::get_udp_port(format) == udp_port} << format;
   }
   return matches == 0 ? std::nullopt : std::optional(wire::Format(std::countr_zero(matches)));
 }

@@ -12,7 +12,7 @@
 #include "io/device.h"
 #include "io/peer_filter.h"
 #include "io/tap/interface.h"
-#include "wire/format.h"
+#include "wire/udp_port.h"
 
 namespace overlay::io {
 
@@ -31,9 +31,15 @@ std::unique_ptr<Port> import_tap_port(ExportedDevice exported);
 struct UdpUplinkConfig {
   /// Sends runs of equal-size datagrams with UDP_SEGMENT, and receives with UDP_GRO.
   bool segmentation_offload = true;
-  /// The local port of the VXLAN socket. It differs on a host whose kernel VXLAN device still owns
-  /// the standard port. Packets are always sent to the standard port.
-  uint16_t vxlan_receive_port = wire::kKernelFormatInfo.udp_port;
+  /// The local port of the VXLAN socket. It is set on a host whose kernel VXLAN devices own the
+  /// fleet's port, to which packets are always sent. 0: the fleet's port.
+  uint16_t vxlan_receive_port = 0;
+
+  uint16_t get_vxlan_receive_port() const {
+    return vxlan_receive_port != 0 ? vxlan_receive_port : wire::get_vxlan_port();
+  }
+  /// True if VXLAN reaches the socket only through a classifier.
+  bool shares_vxlan_port() const { return get_vxlan_receive_port() != wire::get_vxlan_port(); }
 };
 
 /// What an uplink needs in order to build Ethernet, IPv4 and UDP headers itself.

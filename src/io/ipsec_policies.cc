@@ -8,14 +8,12 @@
 #include <cstring>
 
 #include "io/netlink.h"
-#include "wire/format.h"
+#include "wire/udp_port.h"
 
 namespace overlay::io {
 namespace {
 
 using Policy = IpsecPolicies::Policy;
-
-constexpr uint16_t kVxlanPort = wire::kKernelFormatInfo.udp_port;
 
 bool matches_prefix(const xfrm_address_t& prefix, uint8_t length, wire::Ipv4Address address) {
   return uint64_t{ntohl(prefix.a4) ^ address} >> (32 - length) == 0;
@@ -41,7 +39,7 @@ const Policy* find_vxlan_policy(const std::vector<Policy>& policies, uint8_t dir
     // The selector of a route-based VPN has no port, and matches every packet of other routes too.
     const bool is_route_based = policy.is_conditional && policy.info.sel.dport_mask == 0;
     if (is_route_based ||
-        !matches_destination(policy, direction, {source, destination, 0, kVxlanPort})) {
+        !matches_destination(policy, direction, {source, destination, 0, wire::get_vxlan_port()})) {
       continue;
     }
     if (policy.has_template) {
@@ -99,7 +97,7 @@ bool IpsecPolicies::has_vxlan_port_policy() const {
   return std::ranges::any_of(policies_, [](const Policy& policy) {
     const xfrm_selector& selector = policy.info.sel;
     return policy.has_template && policy.info.dir == XFRM_POLICY_OUT && selector.dport_mask != 0 &&
-           matches_port(selector.dport, selector.dport_mask, kVxlanPort);
+           matches_port(selector.dport, selector.dport_mask, wire::get_vxlan_port());
   });
 }
 
@@ -121,7 +119,8 @@ bool IpsecPolicies::would_expose(const UdpFlow& flow) const {
     }
     // Whatever has met a policy's condition for the kernel's VXLAN also does for overlayd's.
     const bool is_applicable =
-        !policy.is_conditional || (&policy == vxlan_policy && flow.destination_port == kVxlanPort);
+        !policy.is_conditional ||
+        (&policy == vxlan_policy && flow.destination_port == wire::get_vxlan_port());
     if (is_applicable && matches_destination(policy, XFRM_POLICY_OUT, flow) &&
         matches_port(policy.info.sel.sport, policy.info.sel.sport_mask, flow.source_port)) {
       selected = &policy;

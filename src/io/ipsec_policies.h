@@ -31,13 +31,13 @@ class IpsecPolicies {
   /// Returns none if the kernel has no IPsec. Throws std::runtime_error without CAP_NET_ADMIN.
   static IpsecPolicies read_from_kernel();
 
-  /// True if an outbound policy that selects UDP port 4789 applies a transform.
+  /// True if an outbound policy that selects VXLAN's port applies a transform.
   bool has_vxlan_port_policy() const;
   /// True if a transform applies to VXLAN between `host` and `peer`, in either direction.
   bool protects_vxlan(wire::Ipv4Address host, wire::Ipv4Address peer) const;
-  /// True if `flow` would leave in clear text although a policy that selects port 4789 protects the
-  /// VXLAN packets for its destination. Ports of 0 stand for a raw socket, whose packets match no
-  /// port.
+  /// True if `flow` would leave in clear text although a policy that selects VXLAN's port protects
+  /// the VXLAN packets for its destination. Ports of 0 stand for a raw socket, whose packets match
+  /// no port.
   bool would_expose(const UdpFlow& flow) const;
 
  private:

@@ -22,6 +22,7 @@
 #include "io/factory.h"
 #include "tests/adopt/private_network.h"
 #include "tests/wire/packet_builder.h"
+#include "wire/udp_port.h"
 
 namespace overlay::adopt {
 namespace {
@@ -90,7 +91,7 @@ Buffer make_vxlan_packet(uint32_t sequence, Buffer vni = {0, 0, 7},
   return make_payload(sequence)
       .add_ethernet(kGuestMac, kRemoteMac)
       .add_bytes({8, 0, 0, 0, vni[0], vni[1], vni[2], 0})
-      .add_udp(source_port, kVxlanUdpPort)
+      .add_udp(source_port, wire::get_vxlan_port())
       .add_ipv4({.source = kPeerAddress, .destination = kHostAddress})
       .add_ethernet(kUplinkMac)
       .build();

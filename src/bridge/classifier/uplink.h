@@ -176,7 +176,8 @@ inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevic
   }
   const uint32_t udp_offset = kEthernetHeaderSize + (ip[0] & 0x0f) * 4;
   alignas(8) uint8_t tunnel[kTunnelHeaderSize];
-  if (load_bytes(skb, udp_offset, tunnel, sizeof tunnel) != 0 || !is_vxlan_packet(tunnel)) {
+  if (load_bytes(skb, udp_offset, tunnel, sizeof tunnel) != 0 ||
+      !is_vxlan_packet(tunnel, state.vxlan_port)) {
     return kContinue;
   }
   if (has_segmenter_mark(skb)) {

@@ -10,6 +10,7 @@
 
 #include "bridge/uplink_offloads.h"
 #include "protocol/stage.h"
+#include "wire/udp_port.h"
 
 namespace overlay::daemon {
 namespace {
@@ -170,15 +171,16 @@ void AdoptedPorts::open_classifier() {
   const auto* uplink = std::get_if<io::UdpUplinkConfig>(&config_.uplink.device);
   std::optional<bridge::Steering> steering;
   bool is_new = false;
-  // With the standard port, no kernel VXLAN device can be up. A build without VXLAN needs no other,
+  // With the fleet's port, no kernel VXLAN device can be up. A build without VXLAN needs no other,
   // but must still keep VXLAN packets from those devices.
-  uint16_t receive_port = uplink != nullptr ? uplink->vxlan_receive_port : bridge::kVxlanUdpPort;
-  if (uplink != nullptr && receive_port == bridge::kVxlanUdpPort && (record_ || should_adopt()) &&
+  uint16_t receive_port =
+      uplink != nullptr ? uplink->get_vxlan_receive_port() : wire::get_vxlan_port();
+  if (uplink != nullptr && receive_port == wire::get_vxlan_port() && (record_ || should_adopt()) &&
       !wire::has_format(config_.uplink.formats, wire::kOldFormat)) {
     constexpr uint16_t kDiscardPort = 9;
     receive_port = kDiscardPort;
   }
-  if (receive_port != bridge::kVxlanUdpPort) {
+  if (receive_port != wire::get_vxlan_port()) {
     steering = bridge::Steering::find_classifier();
     is_new = !steering && (record_ || should_adopt());
     if (is_new) {
@@ -234,7 +236,7 @@ bool AdoptedPorts::is_managed() const {
 bool AdoptedPorts::needs_redirect() const {
   const auto* uplink = std::get_if<io::UdpUplinkConfig>(&config_.uplink.device);
   const std::optional<schema::Assignment>& assignment = host_.state.get_assignment();
-  return uplink != nullptr && uplink->vxlan_receive_port != bridge::kVxlanUdpPort && assignment &&
+  return uplink != nullptr && uplink->shares_vxlan_port() && assignment &&
          wire::has_format(
              protocol::kStageInfo.at(assignment->stage()).accepted_formats & config_.uplink.formats,
              wire::kOldFormat) &&
@@ -318,6 +320,10 @@ void AdoptedPorts::save_bridge_names(Classifier& classifier) {
 
 void AdoptedPorts::refresh_links(Classifier& classifier) {
   needs_links_ |= classifier.monitor.consume_changes();
+  // Without tables, the classifier knows the fleet's port, and this process does not.
+  if (const uint16_t port = wire::get_vxlan_port(); host_.state.get_tables().is_loaded()) {
+    needs_links_ |= std::exchange(classifier.steering.get_state().vxlan_port, port) != port;
+  }
   if (!needs_links_) {
     return;
   }
@@ -568,7 +574,7 @@ std::vector<std::string> AdoptedPorts::reload_classifier() {
   if (!classifier_) {
     throw std::runtime_error(
         fmt::format("expected a classifier, a udp uplink and a vxlan_receive_port other than {}",
-                    bridge::kVxlanUdpPort));
+                    wire::get_vxlan_port()));
   }
   refresh_links(*classifier_);
   // Afterwards the bridges' entries are no evidence: they follow from the ports' identities.
@@ -594,7 +600,7 @@ void AdoptedPorts::set_problems(std::vector<std::string> problems) {
     problems.push_back(fmt::format(
         "the host is managed, but no classifier redirects UDP port {} to its vxlan_receive_port; "
         "run `overlay-adopt take-over`",
-        bridge::kVxlanUdpPort));
+        wire::get_vxlan_port()));
   }
   for (const std::string& problem : problems) {
     if (std::ranges::count(problems_, problem) == 0) {

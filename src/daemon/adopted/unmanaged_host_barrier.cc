@@ -25,6 +25,9 @@ void ask_lease_holders(const Config& config, const wire::CodecTable& codecs,
   if (!state || state_file.read_copy_status() == StateFile::CopyStatus::kMissing) {
     throw std::runtime_error("no process of this boot has saved tables");
   }
+  if (!state->tables.hosts().empty()) {
+    wire::set_vxlan_port(wire::resolve_vxlan_port(state->tables.hosts(0).vxlan_port()));
+  }
   const std::vector<wire::ControlKey> keys = load_control_keys(config.control_key_file);
   WorkerNotifications notifications([] {}, [] {});
   datapath::EngineConfig engine_config =

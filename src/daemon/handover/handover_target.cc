@@ -134,9 +134,10 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
       .state = {uplink_config.address,
                 SavedState{protocol::require_own_generation(preparation.assignment()),
                            preparation.tables()}},
-      .record = record,
-      .data_plane = std::make_unique<DataPlane>(
-          dependencies, record, import_uplinks(uplink_config, preparation, descriptors))};
+      .record = record};
+  wire::set_vxlan_port(host.state.get_tables().get_vxlan_port());
+  host.data_plane = std::make_unique<DataPlane>(
+      dependencies, record, import_uplinks(uplink_config, preparation, descriptors));
   host.state.mark_unsaved();
   load_tables(*host.data_plane, preparation.tables());
   for (const admin::Port& port : preparation.ports()) {

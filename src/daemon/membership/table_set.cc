@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "wire/udp_port.h"
+
 namespace overlay::daemon {
 
 void TableSet::apply_update(const schema::TableUpdate& update) {
@@ -97,6 +99,10 @@ bool TableSet::has_unmanaged_peer() const {
     return is_unmanaged(entry.second.host_address()) ||
            is_unmanaged(entry.second.previous_host_address());
   });
+}
+
+uint16_t TableSet::get_vxlan_port() const {
+  return wire::resolve_vxlan_port(hosts_.empty() ? 0 : hosts_.begin()->second.vxlan_port());
 }
 
 const schema::Host* TableSet::find_exempt_peer() const {

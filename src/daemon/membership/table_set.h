@@ -38,6 +38,7 @@ class TableSet {
     return entry != hosts_.end() && entry->second.has_adoption() ? &entry->second.adoption()
                                                                  : nullptr;
   }
+  uint16_t get_vxlan_port() const;
   /// An exempt host that has a VM in one of the networks, or null.
   const schema::Host* find_exempt_peer() const;
   /// True if an unmanaged host has a VM in one of the networks.

@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "io/copy.h"
+#include "wire/udp_port.h"
 
 namespace overlay::io::ethernet {
 namespace {
@@ -83,7 +84,7 @@ inline void Transmitter::write_frame(const OutboundPacket& packet, wire::MacAddr
   const wire::Bytes header(packet.header.data(), packet.header_size);
   const uint16_t payload_size = header.size() + packet.body.size();
   const uint16_t source_port = first_port_ + packet.lane;
-  const uint16_t destination_port = wire::kFormatInfo[packet.format].udp_port;
+  const uint16_t destination_port = wire::get_udp_port(packet.format);
   output = wire::write_ethernet_header(output, mac, host_.mac, wire::kEtherTypeIpv4);
   output = wire::write_ipv4_header(
       output, {.source = host_.address,

@@ -6,6 +6,7 @@
 
 #include "common/address.h"
 #include "io/netlink.h"
+#include "wire/udp_port.h"
 
 namespace overlay::io::udp {
 
@@ -17,8 +18,8 @@ IpsecGuard::IpsecGuard(wire::Ipv4Address address, const LaneSockets& sockets)
     is_active_ = policies_.has_vxlan_port_policy();
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::protocol_not_supported) {
-      spdlog::warn("cannot read the IPsec policies, so Geneve may bypass one for port 4789: {}",
-                   error.what());
+      spdlog::warn("cannot read the IPsec policies, so Geneve may bypass one for port {}: {}",
+                   wire::get_vxlan_port(), error.what());
     }
   }
 }
@@ -56,15 +57,15 @@ bool IpsecGuard::is_exposed(const datapath::OutboundPacket& packet) {
       verdicts_.try_emplace({packet.destination, packet.lane, packet.format});
   if (is_new) {
     const LaneSocket& lane = sockets_[packet.lane];
-    const uint16_t port = wire::kFormatInfo[packet.format].udp_port;
+    const uint16_t port = wire::get_udp_port(packet.format);
     verdict->second = policies_.would_expose(
         lane.is_raw() ? UdpFlow{address_, packet.destination, 0, 0}
                       : UdpFlow{address_, packet.destination, lane.port, port});
     if (verdict->second && error_.empty()) {
       error_ = fmt::format(
-          "an IPsec policy protects UDP port 4789 of {}, but not the packets from port {} to port "
+          "an IPsec policy protects UDP port {} of {}, but not the packets from port {} to port "
           "{}, so they are dropped; {}",
-          common::format_ipv4(packet.destination), lane.port, port,
+          wire::get_vxlan_port(), common::format_ipv4(packet.destination), lane.port, port,
           lane.is_raw() ? "free that source port and restart overlayd"
                         : "add a policy for them on both hosts");
     }

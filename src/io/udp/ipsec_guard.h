@@ -1,4 +1,4 @@
-// An IPsec policy for UDP port 4789 does not match Geneve, nor a lane that has a raw socket. The
+// An IPsec policy for VXLAN's port does not match Geneve, nor a lane that has a raw socket. The
 // guard drops such packets, probes included, so a lane stays on a path that the policy protects.
 #pragma once
 

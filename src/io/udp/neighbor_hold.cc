@@ -10,6 +10,7 @@
 #include "io/netlink.h"
 #include "io/socket_option.h"
 #include "io/udp/socket.h"
+#include "wire/udp_port.h"
 
 namespace overlay::io::udp {
 namespace {
@@ -104,7 +105,7 @@ common::FileDescriptor NeighborHold::send_probe(wire::Ipv4Address destination) c
         socket.get(), SOL_SOCKET, SO_TIMESTAMPING,
         SOF_TIMESTAMPING_TX_SCHED | SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_OPT_TSONLY);
     bind_socket(socket.get(), address_, 0);
-    const sockaddr_in peer = make_socket_address(destination, wire::kKernelFormatInfo.udp_port);
+    const sockaddr_in peer = make_socket_address(destination, wire::get_vxlan_port());
     common::check_system_call(::sendto(socket.get(), nullptr, 0, 0,
                                        reinterpret_cast<const sockaddr*>(&peer), sizeof peer),
                               "send a neighbor probe");

@@ -10,6 +10,7 @@
 #include "io/socket_option.h"
 #include "io/udp/socket.h"
 #include "wire/headers.h"
+#include "wire/udp_port.h"
 
 namespace overlay::io::udp {
 namespace {
@@ -148,8 +149,7 @@ size_t Sender::count_segments(Packets packets) const {
 mmsghdr Sender::build_message(Packets packets, Slot& slot, iovec* vectors) {
   const OutboundPacket& first = *packets[0];
   slot.packets = packets;
-  slot.destination =
-      make_socket_address(first.destination, wire::kFormatInfo[first.format].udp_port);
+  slot.destination = make_socket_address(first.destination, wire::get_udp_port(first.format));
   msghdr message = {.msg_name = &slot.destination,
                     .msg_namelen = sizeof(slot.destination),
                     .msg_iov = vectors,
@@ -188,9 +188,8 @@ bool Sender::send_raw(const LaneSocket& lane, const OutboundPacket& packet) cons
                      .traffic_class = packet.traffic_class,
                      .fragment_field = packet.is_unleased ? uint16_t{0} : wire::kDontFragment});
   const wire::MutableBytes datagram = std::span(bytes).subspan(wire::kIpv4HeaderSize);
-  uint8_t* payload =
-      wire::write_udp_header(datagram.data(), lane.port, wire::kFormatInfo[packet.format].udp_port,
-                             get_payload_size(packet));
+  uint8_t* payload = wire::write_udp_header(
+      datagram.data(), lane.port, wire::get_udp_port(packet.format), get_payload_size(packet));
   copy_bytes(copy_bytes(payload, {packet.header.data(), packet.header_size}), packet.body);
   wire::Checksum checksum;
   checksum.add_ipv4_pseudo_header(address_, packet.destination, wire::kProtocolUdp, datagram.size())

@@ -109,16 +109,15 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
       continue;
     }
     const auto& device = std::get<UdpUplinkConfig>(config.device);
-    const uint16_t format_port = wire::kFormatInfo[format].udp_port;
-    const uint16_t port =
-        format_port == wire::kKernelFormatInfo.udp_port ? device.vxlan_receive_port : format_port;
+    const uint16_t port = wire::is_kernel_format(format) ? device.get_vxlan_receive_port()
+                                                         : wire::get_udp_port(format);
     common::FileDescriptor socket;
     if (reader != nullptr && format < state.receive_sockets_size()) {
       socket = reader->take_optional_descriptor(state.receive_sockets(format));
     }
     // The classifier, and on another host the peers, would still send to the previous port.
-    if (socket && state.generation() == wire::kGeneration &&
-        format_port == wire::kKernelFormatInfo.udp_port && get_bound_port(socket.get()) != port) {
+    if (socket && state.generation() == wire::kGeneration && wire::is_kernel_format(format) &&
+        get_bound_port(socket.get()) != port) {
       throw std::runtime_error(
           fmt::format("a handover cannot change vxlan_receive_port from {} to {}; restart instead",
                       get_bound_port(socket.get()), port));
@@ -140,19 +139,19 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
 void UdpUplink::join_arrival_order(const UplinkConfig& config,
                                    const std::shared_ptr<ArrivalOrder>& order,
                                    uint32_t worker_index) {
-  const uint16_t port = std::get<UdpUplinkConfig>(config.device).vxlan_receive_port;
-  if (config.worker_count == 1 || port == wire::kKernelFormatInfo.udp_port) {
+  const auto& device = std::get<UdpUplinkConfig>(config.device);
+  if (config.worker_count == 1 || !device.shares_vxlan_port()) {
     return;
   }
   for (const auto& receiver : receivers_) {
-    if (receiver && get_bound_port(receiver->get_socket().get()) == port) {
+    if (receiver && get_bound_port(receiver->get_socket().get()) == device.vxlan_receive_port) {
       receiver->join_arrival_order(order, worker_index);
     }
   }
 }
 
 int UdpUplink::get_vxlan_socket() const {
-  const std::optional<wire::Format> format = find_format(wire::kKernelFormatInfo.udp_port);
+  const std::optional<wire::Format> format = find_format(wire::get_vxlan_port());
   return format && receivers_[*format] ? receivers_[*format]->get_socket().get() : -1;
 }
 

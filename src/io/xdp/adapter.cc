@@ -19,6 +19,7 @@
 #include "io/xdp/program.h"
 #include "io/xdp/socket.h"
 #include "wire/headers.h"
+#include "wire/udp_port.h"
 
 namespace overlay::io::ethernet {
 namespace {
@@ -240,7 +241,7 @@ class XdpAdapter final : public Adapter {
       }
       try {
         auto socket = std::make_unique<xdp::FallbackSocket>(
-            interface_, address_, format, std::move(sockets[wire::kFormatInfo[format].udp_port]));
+            interface_, address_, format, std::move(sockets[wire::get_udp_port(format)]));
         fallback_sockets_.push_back(socket.get());
         links.push_back(std::move(socket));
       } catch (const std::system_error& error) {

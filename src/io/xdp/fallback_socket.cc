@@ -4,6 +4,7 @@
 #include "io/socket_option.h"
 #include "io/udp/socket.h"
 #include "wire/headers.h"
+#include "wire/udp_port.h"
 
 namespace overlay::io::xdp {
 namespace {
@@ -31,7 +32,7 @@ common::FileDescriptor prepare_socket(const std::string& interface, wire::Ipv4Ad
 FallbackSocket::FallbackSocket(const std::string& interface, wire::Ipv4Address address,
                                wire::Format format, common::FileDescriptor socket)
     : address_(address),
-      port_(wire::kFormatInfo[format].udp_port),
+      port_(wire::get_udp_port(format)),
       receiver_(prepare_socket(interface, address, port_, std::move(socket)), format) {}
 
 void FallbackSocket::start(Poller& poller, DeviceCallbacks callbacks) {

@@ -6,6 +6,7 @@
 
 #include "common/system_error.h"
 #include "io/bpf/object.h"
+#include "wire/udp_port.h"
 
 OVERLAY_EMBED_FILE(xdp_program_object, BPF_OBJECT_PATH);
 
@@ -35,7 +36,7 @@ common::FileDescriptor create_port_map() {
 
 void set_redirected_formats(int port_map, wire::FormatSet formats) {
   for (const wire::Format format : wire::kFormats) {
-    const uint16_t port = swap_big_endian(wire::kFormatInfo[format].udp_port);
+    const uint16_t port = swap_big_endian(wire::get_udp_port(format));
     const uint8_t value = 1;
     if (wire::has_format(formats, format)) {
       common::check_system_call(::bpf_map_update_elem(port_map, &port, &value, BPF_ANY),
