@@ -9,5 +9,6 @@ configure_file(dashboard/assets.h.in
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(overlay-controller ${sources})
 target_link_libraries(overlay-controller PRIVATE
-  overlay_credentials overlay_http overlay_inventory overlay_message_json overlay_protocol overlay_store
+  overlay_credentials overlay_http overlay_inventory overlay_message_json overlay_protocol
+  overlay_reported_port overlay_store
   absl::synchronization absl::time OpenSSL::Crypto PkgConfig::systemd prometheus-cpp::core)

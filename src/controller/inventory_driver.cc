@@ -94,6 +94,7 @@ void InventoryDriver::decide(Decision& decision, const Observations& observation
     decide_moves(decision, observations.sessions, *presence);
     decide_quarantines(decision, observations, *presence, timers);
     relay_driver_.decide(decision, observations.sessions, *presence, observations.now);
+    former_member_driver_.decide(decision, *presence, observations.now);
   }
   timers_ = std::move(timers);
 }

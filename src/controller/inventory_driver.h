@@ -2,6 +2,7 @@
 // of VNI quarantines.
 #pragma once
 
+#include "controller/discovery/former_members.h"
 #include "controller/migration/relay_driver.h"
 #include "controller/rollout/health_monitor.h"
 
@@ -30,6 +31,7 @@ class InventoryDriver {
 
   StartTimes timers_;
   RelayDriver relay_driver_;
+  FormerMemberDriver former_member_driver_;
 };
 
 }  // namespace overlay::controller

@@ -74,6 +74,8 @@ inventory::AddressSet find_edited_hosts(const inventory::Inventory& inventory,
     for (const schema::VmSpec& spec : edit.add().vms()) {
       *rewrite.add_vms() = inventory::get_vm(inventory, spec.vm().name());
     }
+  } else if (edit.has_set_reports_ports()) {
+    *rewrite.add_hosts() = inventory::get_host(inventory, edit.set_reports_ports().name()).host;
   } else if (edit.has_set_managed() || edit.has_set_exempt()) {
     const auto& flag = edit.has_set_managed() ? edit.set_managed() : edit.set_exempt();
     *rewrite.add_hosts() = inventory::get_host(inventory, flag.name()).host;
@@ -193,20 +195,6 @@ class CommandHandler {
                       inventory::describe_names("host", names)));
     }
     require_current_inventory();
-  }
-
-  /// A host that has not rejoined may have any VNI that a restored store lacks.
-  void check_new_networks(const schema::InventoryChange& change) const {
-    for (const schema::Network& network : change.networks()) {
-      if (decision_.stage_limits != nullptr &&
-          state_.inventory.find_network(network.vni()) == nullptr) {
-        inventory::reject_entry(
-            "network", network.name(),
-            fmt::format("an absent host may have another network with VNI {}: {}", network.vni(),
-                        describe_rejoin_wait(decision_.rejoin_wait->get_awaited_hosts())),
-            RequestError::kRetryLater);
-      }
-    }
   }
 
   /// The hosts whose step up only the unconfirmed store requests.
@@ -386,7 +374,7 @@ class CommandHandler {
         check_recovered_moves(state_, presence_, change);
       }
     } else {
-      check_new_networks(change);
+      check_new_networks(decision_, change);
       check_exempt_peers(state_, change);
       check_new_moves(state_, presence_, change);
       if (edit.forces_moves() && !edit.move_vm().is_cold()) {

@@ -129,6 +129,7 @@ void Replica::require_supported_replicas() {
 }
 
 void Replica::process_inbox(Inbox& inbox) {
+  port_driver_.add_reports(std::move(inbox.port_reports));
   if (rejoin_deadline_.load() == Clock::time_point()) {
     require_supported_replicas();
   }
@@ -166,6 +167,7 @@ void Replica::process_inbox(Inbox& inbox) {
   sessions_.send_updates(state_, dirty_keys_);
 
   const bool is_tick = run_periodic_work(Clock::now());
+  follow_ports(is_tick);
   const bool advances_rollout = is_tick && std::exchange(may_advance_rollout_, false);
   const bool has_rollout_event =
       path_gate_.collect_round(Clock::now()) || is_tick || has_new_confirmation;
@@ -252,6 +254,17 @@ void Replica::admit_candidates(const HostSessions::Streams& candidates) {
                 statuses[index].error_message());
     candidates[index]->close(statuses[index]);
   }
+}
+
+void Replica::follow_ports(bool is_tick) {
+  // A host that has yet to rejoin may reveal that the inventory is that of a backup.
+  if (!is_waiting_for_rejoins_ && port_driver_.has_work(state_, is_tick)) {
+    commit_decision([&](Decision& decision) {
+      port_driver_.decide(decision, *directory_.get_presence(), Clock::now());
+    });
+    sessions_.send_updates(state_, dirty_keys_);
+  }
+  port_driver_.send_answers(state_, *directory_.get_presence());
 }
 
 void Replica::update_rejoin_wait() {
@@ -577,6 +590,12 @@ void Replica::on_stream_changed(const std::string& host_name) {
 
 void Replica::on_table_query(const std::string& host_name, uint64_t nonce) {
   update_inbox([&](Inbox& inbox) { inbox.table_queries[host_name] = nonce; });
+}
+
+void Replica::on_port_report(std::shared_ptr<HostStream> stream, schema::PortReport report) {
+  update_inbox([&](Inbox& inbox) {
+    inbox.port_reports.push_back({std::move(stream), std::move(report)});
+  });
 }
 
 void Replica::on_command_result(const std::string& host_name, schema::CommandResult result) {

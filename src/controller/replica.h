@@ -9,6 +9,7 @@
 #include <future>
 
 #include "controller/command_broker.h"
+#include "controller/discovery/port_driver.h"
 #include "controller/edit_batch.h"
 #include "controller/inventory_driver.h"
 #include "controller/restore/rejoin_wait.h"
@@ -69,6 +70,7 @@ class Replica : public HostStreamListener {
   void on_hello(std::shared_ptr<HostStream> stream) override;
   void on_stream_changed(const std::string& host_name) override;
   void on_table_query(const std::string& host_name, uint64_t nonce) override;
+  void on_port_report(std::shared_ptr<HostStream> stream, schema::PortReport report) override;
   void on_command_result(const std::string& host_name, schema::CommandResult result) override;
 
  private:
@@ -80,6 +82,7 @@ class Replica : public HostStreamListener {
     HostSessions::Streams candidates;
     /// The latest HostMessage.table_query of each host.
     std::map<std::string, uint64_t> table_queries;
+    std::vector<PortDriver::Report> port_reports;
     /// Set if the head may have changed. Empty if its value is unknown.
     std::optional<std::string> head_value;
     bool is_signalled = false;
@@ -103,6 +106,7 @@ class Replica : public HostStreamListener {
   void commit_decision(const std::function<void(Decision&)>& decide);
   void wait_for_priority_holder() const;
   void admit_candidates(const HostSessions::Streams& candidates);
+  void follow_ports(bool is_tick);
   void update_rejoin_wait();
   /// For the thread of a request. Throws StoreUnavailable at `deadline`.
   void wait_for_confirmed_replicas(Clock::time_point deadline);
@@ -158,6 +162,7 @@ class Replica : public HostStreamListener {
   Clock::time_point compaction_time_ = Clock::now();
   HealthMonitor health_;
   InventoryDriver inventory_driver_;
+  PortDriver port_driver_;
   WaveDriver wave_driver_;
   std::future<void> maintenance_;
 

@@ -86,6 +86,13 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
   for (const schema::Vm& vm : change.vms()) {
     erase_vm(vm.name(), dirty_keys);
   }
+  for (const schema::VniHistory& released : change.released_members()) {
+    NetworkEntry& network = networks_.at(released.vni());
+    for (const uint32_t address : released.host_addresses()) {
+      network.all_time_members.erase(address);
+    }
+    index_former_members(network);
+  }
   for (const uint32_t vni : change.removed_networks()) {
     erase_network(vni, dirty_keys);
   }
@@ -156,6 +163,7 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
       networks_.at(history.vni())
           .all_time_members.insert(history.host_addresses().begin(),
                                    history.host_addresses().end());
+      index_former_members(networks_.at(history.vni()));
     }
   }
 }
@@ -235,6 +243,7 @@ void Inventory::insert_vm(const schema::Vm& vm, DirtyKeys& dirty_keys) {
     network.all_time_members.insert(address);
     hosts_by_address_.at(address)->vnis.insert(vm.vni());
   }
+  index_former_members(network);
   const auto locations = get_locations(vm);
   for (const uint32_t address : locations) {
     if (!get_interface(vm, address).empty()) {
@@ -272,8 +281,17 @@ void Inventory::erase_vm(const std::string& name, DirtyKeys& dirty_keys) {
       host.vnis.erase(vm.vni());
     }
   }
+  index_former_members(network);
   dirty_keys.networks[vm.vni()].macs.insert(vm.mac());
   vms_.erase(entry);
+}
+
+void Inventory::index_former_members(const NetworkEntry& network) {
+  if (network.all_time_members.size() != network.port_counts.size()) {
+    vnis_with_former_members_.insert(network.network.vni());
+  } else {
+    vnis_with_former_members_.erase(network.network.vni());
+  }
 }
 
 void Inventory::end_relays(uint32_t address, DirtyKeys& dirty_keys) {
@@ -295,6 +313,7 @@ void Inventory::erase_network(uint32_t vni, DirtyKeys& dirty_keys) {
   dirty_keys.networks[vni].is_record_dirty = true;
   vnis_by_name_.erase(entry.network.name());
   rule_count_ -= entry.network.rules_size();
+  vnis_with_former_members_.erase(vni);
   networks_.erase(vni);
 }
 

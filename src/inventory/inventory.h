@@ -45,7 +45,8 @@ struct NetworkEntry {
   std::set<const schema::Vm*> vms_with_extra_addresses;
   /// By host address. Only member hosts are listed.
   absl::flat_hash_map<uint32_t, uint32_t> port_counts;
-  /// Current and former members. An absent host may still hold a network that it has left.
+  /// Current members, and former ones until they are released. An absent host may still hold a
+  /// network that it has left.
   AddressSet all_time_members;
 };
 
@@ -113,6 +114,7 @@ class Inventory {
   const auto& get_retired_vms() const { return retired_vms_; }
   /// The VMs with an awaited_revision.
   const auto& get_awaiting_vms() const { return awaiting_vms_; }
+  const auto& get_vnis_with_former_members() const { return vnis_with_former_members_; }
   const auto& get_quarantines() const { return quarantines_; }
   /// True if the host was removed or evicted, and not added again.
   bool is_former_host(const std::string& name) const { return former_host_names_.contains(name); }
@@ -135,6 +137,7 @@ class Inventory {
   void erase_vm(const std::string& name, DirtyKeys& dirty_keys);
   /// Takes the host at `address` from the relay hosts of every VM.
   void end_relays(uint32_t address, DirtyKeys& dirty_keys);
+  void index_former_members(const NetworkEntry& network);
   void erase_network(uint32_t vni, DirtyKeys& dirty_keys);
 
   uint64_t revision_ = 0;
@@ -151,6 +154,7 @@ class Inventory {
   std::map<std::string, schema::Move> moves_;
   std::set<std::string> retired_vms_;
   std::set<std::string> awaiting_vms_;
+  std::set<uint32_t> vnis_with_former_members_;
   std::map<uint32_t, schema::VniHistory> quarantines_;
   std::set<std::string> former_host_names_;
 };

@@ -237,6 +237,14 @@ def test_vni_is_quarantined_until_a_former_member_has_saved_the_removal(cluster)
     assert time.monotonic() - start_time >= 2
 
 
+def test_absent_host_that_has_left_a_network_does_not_block_its_vni(cluster):
+    cluster.run_ctl("vm", "remove", "p2", "--wait")
+    wait_until(lambda: "release-former-members" in cluster.get_audit_actions())
+    cluster.hosts["h2"].stop()
+    cluster.run_ctl("network", "remove", "pair", "--with-vms", "--wait", "--skip-absent")
+    cluster.run_ctl("network", "add", "other", "--vni", 2, "--wait", "--skip-absent")
+
+
 def test_shrinking_mtu_needs_acceptance_or_the_network_setting(cluster):
     cluster.run_ctl("vm", "set-tags", "p1", *FIFTEEN_TAGS)
     output = cluster.run_ctl("stage", "switched", "--all", status=3)

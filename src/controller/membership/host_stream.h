@@ -33,6 +33,7 @@ class HostStreamListener {
   /// The stream has a new status, or it has closed.
   virtual void on_stream_changed(const std::string& session_key) = 0;
   virtual void on_table_query(const std::string& host_name, uint64_t nonce) = 0;
+  virtual void on_port_report(std::shared_ptr<HostStream> stream, schema::PortReport report) = 0;
   virtual void on_command_result(const std::string& host_name, schema::CommandResult result) = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "inventory/edit.h"
+#include "inventory/validation.h"
 
 namespace overlay::controller {
 namespace {
@@ -37,6 +38,19 @@ std::vector<std::string> HeartbeatHistory::find_unconfirmed_replicas(
     }
   }
   return replica_ids;
+}
+
+void check_new_networks(const Decision& decision, const schema::InventoryChange& change) {
+  for (const schema::Network& network : change.networks()) {
+    if (decision.stage_limits != nullptr &&
+        decision.state.inventory.find_network(network.vni()) == nullptr) {
+      inventory::reject_entry(
+          "network", network.name(),
+          fmt::format("an absent host may have another network with VNI {}: {}", network.vni(),
+                      describe_rejoin_wait(decision.rejoin_wait->get_awaited_hosts())),
+          inventory::RequestError::kRetryLater);
+    }
+  }
 }
 
 std::string describe_rejoin_wait(const std::vector<std::string>& awaited_hosts) {

@@ -13,6 +13,10 @@ namespace overlay::controller {
 /// For a refusal: why the controllers wait for `awaited_hosts`, and what ends that.
 std::string describe_rejoin_wait(const std::vector<std::string>& awaited_hosts);
 
+/// Throws inventory::RequestError if `change` adds a network during a wait. A host that has not
+/// rejoined may have any VNI that a restored store lacks.
+void check_new_networks(const Decision& decision, const schema::InventoryChange& change);
+
 /// What the heartbeats that a replica has seen since some point in time show of the replicas.
 class HeartbeatHistory {
  public:

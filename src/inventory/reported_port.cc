@@ -1,0 +1,54 @@
+#include "inventory/reported_port.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "inventory/inventory.h"
+
+namespace overlay::inventory {
+
+schema::Network make_reported_network(uint32_t vni) {
+  schema::Network network;
+  network.set_name(fmt::format("vni-{}", vni));
+  network.set_vni(vni);
+  network.set_is_reported(true);
+  return network;
+}
+
+std::string make_reported_vm_name(const schema::VmKey& key) {
+  return fmt::format("vni-{}-{:012x}", key.vni(), key.mac());
+}
+
+std::string find_identity_problem(const schema::Vm& vm, uint32_t address,
+                                  const schema::ReportedPort& port) {
+  // An interface name is unique only on one host.
+  const bool needs_same_host = !vm.tags().empty() || !vm.extra_macs().empty() || vm.is_gateway();
+  if (port.is_assigned() ||
+      (!port.interface().empty() && port.interface() == get_interface(vm, address) &&
+       (!needs_same_host || std::ranges::count(get_locations(vm), address) != 0))) {
+    return {};
+  }
+  return fmt::format(
+      "only its guest's source address says that it is vm '{}'; give the port that VM's address "
+      "with the first byte fe, or name this host and interface in that VM's entry",
+      vm.name());
+}
+
+schema::Vm apply_reported_port(schema::Vm vm, const schema::Network& network,
+                               const schema::ReportedPort& port) {
+  vm.set_port_state(port.state());
+  if (port.state() == schema::PORT_STATE_ABSENT) {
+    return vm;
+  }
+  if (!port.interface().empty()) {
+    vm.set_interface(port.interface());
+  }
+  if (vm.is_reported()) {
+    const bool has_own_tags = network.accepts_libvirt_tags() && !port.tags().empty();
+    *vm.mutable_tags() = has_own_tags ? port.tags() : network.default_tags();
+  }
+  return vm;
+}
+
+}  // namespace overlay::inventory

@@ -1,0 +1,23 @@
+// What a reported port means for a VM's entry. The agent and the controllers share these rules, so
+// that the agent reports exactly the ports whose entries would change.
+#pragma once
+
+#include "schema/host_api.pb.h"
+
+namespace overlay::inventory {
+
+/// The entry that a report adds for a VNI that the inventory lacks.
+schema::Network make_reported_network(uint32_t vni);
+/// The name of the entry that a report adds.
+std::string make_reported_vm_name(const schema::VmKey& key);
+
+/// Returns why `port`, on the host at `address`, cannot be that of the existing `vm`, or "". A
+/// guest chooses its source address, so that alone gives it no existing entry.
+std::string find_identity_problem(const schema::Vm& vm, uint32_t address,
+                                  const schema::ReportedPort& port);
+
+/// Returns `vm` with the state, the interface and the tags that follow from its `port`.
+schema::Vm apply_reported_port(schema::Vm vm, const schema::Network& network,
+                               const schema::ReportedPort& port);
+
+}  // namespace overlay::inventory
