@@ -220,8 +220,10 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm,
     case schema::PORT_TYPE_TAP:
       return tap_devices_.open_port(get_tap_owner(vm, network_name),
                                     find_recorded_worker(vm).has_value());
-    case schema::PORT_TYPE_ADOPTED:
-      return attach_bridge(vm, io::create_tap_port(bridge::get_relay_name(vm.vni(), vm.mac())));
+    case schema::PORT_TYPE_ADOPTED: {
+      const std::string name = bridge::get_relay_name(vm.vni(), vm.mac());
+      return attach_bridge(vm, io::create_tap_port(name, io::tap::open_relay(name)));
+    }
     default:
       throw std::runtime_error(fmt::format("unknown port type {}", int{vm.port_type()}));
   }

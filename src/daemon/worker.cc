@@ -488,6 +488,7 @@ void Worker::finish_flushes() {
 }
 
 VmCounterMap Worker::get_vm_counters() const {
+  engine_.collect_kernel_counts();
   VmCounterMap counters;
   for (const auto& [vm, slot] : ports_) {
     counters[vm] = engine_.get_vm_counters(slot.id);
@@ -503,6 +504,7 @@ void Worker::set_frame_observer(datapath::VmKey vm,
 }
 
 void Worker::add_counters(CounterMap& counters) const {
+  engine_.collect_kernel_counts();
   for (size_t index = 0; index < datapath::kCounterCount; ++index) {
     counters[std::string(datapath::kCounterInfo[index].name)] += engine_.get_counters()[index];
   }

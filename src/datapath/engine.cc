@@ -141,6 +141,7 @@ void Engine::apply_tables(const schema::TableUpdate& update) {
   pipeline.moves.apply_tables(update);
   pipeline.fenced_frames.follow_tables();
   pipeline.gateway_sources.follow_tables();
+  pipeline.kernel_sender.follow_tables();
   implementation_->complete_operation();
 }
 
@@ -206,6 +207,19 @@ void Engine::set_release_schedule(std::shared_ptr<const ReleaseSchedule> schedul
   implementation_->complete_operation();
 }
 
+void Engine::set_transmit_tables(std::shared_ptr<TransmitTables> tables) {
+  Pipeline& pipeline = implementation_->begin_operation();
+  pipeline.kernel_sender.set_tables(std::move(tables));
+  for (const auto& [address, peer] : pipeline.tables.get_peers()) {
+    peer->apply_policy();
+  }
+  implementation_->complete_operation();
+}
+
+void Engine::collect_kernel_counts() const {
+  implementation_->pipeline.kernel_sender.collect_counts();
+}
+
 bool Engine::has_held_frames(wire::Ipv4Address address) const {
   const Peer* peer = implementation_->pipeline.tables.find_peer(address);
   return peer != nullptr && peer->has_held_frames();
@@ -261,6 +275,7 @@ Engine::PortId Engine::attach_port(VmKey vm, Port& port, bool is_polled) {
 void Engine::detach_port(PortId id) {
   finish_broadcasts();
   LocalPort& port = *std::exchange(implementation_->attached_ports.at(id), nullptr);
+  implementation_->pipeline.kernel_sender.remove_routes(port);
   port.input.drop_unsent_frames();
   port.device = nullptr;
   port.is_polled = false;
@@ -298,7 +313,9 @@ bool Engine::has_unsent_frames(PortId id) const {
 }
 
 bool Engine::needs_poll(PortId id) const {
-  return has_unsent_frames(id) || implementation_->attached_ports[id]->input.needs_read();
+  const LocalPort& port = *implementation_->attached_ports[id];
+  return has_unsent_frames(id) || port.input.needs_read() ||
+         (port.kernel_source != nullptr && !port.kernel_source->blocked_routes.empty());
 }
 
 bool Engine::has_transmit_credit(PortId id) const {
@@ -322,7 +339,9 @@ const VmCounters& Engine::get_vm_counters(PortId id) const {
 }
 
 void Engine::set_frame_observer(PortId id, std::shared_ptr<FrameObserver> observer) {
-  implementation_->attached_ports.at(id)->observer = std::move(observer);
+  LocalPort& port = *implementation_->attached_ports.at(id);
+  port.observer = std::move(observer);
+  implementation_->pipeline.kernel_sender.remove_routes(port);
 }
 
 size_t Engine::poll_uplink() {
@@ -341,8 +360,8 @@ Time Engine::get_next_deadline() const {
   const auto& timers = pipeline.schedule.timers;
   return std::min({timers.empty() ? kNever : timers.top().first, pipeline.ports.get_deadline(),
                    pipeline.moves.get_deadline(), pipeline.control.get_deadline(),
-                   pipeline.gateway_sources.get_deadline(), implementation_->expiry_at,
-                   implementation_->assignment_check_at});
+                   pipeline.gateway_sources.get_deadline(), pipeline.kernel_sender.get_deadline(),
+                   implementation_->expiry_at, implementation_->assignment_check_at});
 }
 
 void Engine::run_timers() {
@@ -354,6 +373,7 @@ void Engine::run_timers() {
     pipeline.context.hold_pool.expire(now);
   }
   pipeline.resume_release();
+  pipeline.kernel_sender.run_timers();
   if (now >= pipeline.control.get_deadline()) {
     pipeline.poll_uplink();
   }

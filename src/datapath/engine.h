@@ -34,6 +34,7 @@ struct CrashLog;
 class EchoHandler;
 class LeaseReleases;
 class RevisionVerifier;
+struct TransmitTables;
 
 class Clock {
  public:
@@ -131,6 +132,10 @@ class Engine {
   std::optional<protocol::Time> advance_flush(wire::Ipv4Address address, protocol::Time time);
   /// Delays the frames for other hosts. A null `schedule` ends that.
   void set_release_schedule(std::shared_ptr<const ReleaseSchedule> schedule);
+  /// Lets a classifier send the frames of adopted ports. Null `tables` end that.
+  void set_transmit_tables(std::shared_ptr<TransmitTables> tables);
+  /// Adds that classifier's latest frames to get_counters() and get_vm_counters().
+  void collect_kernel_counts() const;
   /// For the ports that this worker polls.
   std::vector<schema::MoveReport> get_move_reports() const;
   void set_control_keys(std::vector<ControlKey> keys);

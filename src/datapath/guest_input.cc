@@ -132,8 +132,11 @@ std::span<wire::Bytes> GuestInput::apply_limits(std::span<wire::Bytes> frames) {
   const auto exceeds_limit = [&](wire::Bytes frame) {
     const bool is_broadcast = frame.size() >= wire::kEthernetHeaderSize &&
                               wire::is_multicast(wire::load_mac(frame.data()));
-    return (is_broadcast && !broadcast_limiter_.try_consume(1, context_.now, max_delay)) ||
-           !byte_limiter_.try_consume(static_cast<double>(frame.size()), context_.now, max_delay);
+    const bool is_dropped =
+        (is_broadcast && !broadcast_limiter_.try_consume(1, context_.now, max_delay)) ||
+        !byte_limiter_.try_consume(static_cast<double>(frame.size()), context_.now, max_delay);
+    admitted_byte_count_ += is_dropped ? 0 : frame.size();
+    return is_dropped;
   };
   const size_t drop_count =
       frames.end() - std::remove_if(frames.begin(), frames.end(), exceeds_limit);

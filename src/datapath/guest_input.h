@@ -31,6 +31,15 @@ class GuestInput {
   /// Limits of 0 mean none.
   void set_limits(uint64_t max_bits_per_second, uint32_t max_broadcasts_per_second);
   bool has_limits() const { return byte_limiter_.is_enabled() || broadcast_limiter_.is_enabled(); }
+  const RateLimiter& get_byte_limiter() const { return byte_limiter_; }
+  /// The bytes that the limits have admitted.
+  uint64_t get_admitted_byte_count() const { return admitted_byte_count_; }
+  /// For the bytes that a classifier has sent in place of the worker.
+  void charge_bytes(uint64_t byte_count) {
+    if (byte_count != 0) {
+      byte_limiter_.consume(static_cast<double>(byte_count), context_.now);
+    }
+  }
   /// The worker does not poll an idle port. By now it would have read a frame from before `time`.
   void confirm_idle(protocol::Time time);
   /// True if the limits need another read_batch(), because only an empty one proves the port idle.
@@ -74,6 +83,7 @@ class GuestInput {
   /// The frames that have been read since `checkpoint_time_`.
   size_t checkpoint_frame_count_ = 0;
   protocol::Time checkpoint_time_;
+  uint64_t admitted_byte_count_ = 0;
   RateLimiter byte_limiter_;
   RateLimiter broadcast_limiter_;
 };

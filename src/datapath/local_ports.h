@@ -7,6 +7,7 @@
 
 namespace overlay::datapath {
 
+class KernelSource;
 class Peer;
 struct Vm;
 
@@ -47,6 +48,8 @@ struct LocalPort {
   bool has_staged_broadcast = false;
   PortLoad load;
   VmCounters counters = {};
+  /// Null unless a classifier may send some of the guest's frames.
+  KernelSource* kernel_source = nullptr;
   /// Null unless the port is captured.
   std::shared_ptr<FrameObserver> observer;
   /// Frames that wait for the guest or for the worker's time. They precede the staged ones.

@@ -147,6 +147,7 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
     : context(std::move(config), clock),
       transmitter(context, uplink),
       ports(context, uplink, observer),
+      kernel_sender(context, uplink, tables),
       tables(context, transmitter, schedule, ports),
       responder(wire::get_formats(context.config.codecs), context.config.incarnation, context.now),
       moves(context, transmitter, ports, tables, observer, *this),
@@ -167,6 +168,13 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
       uplink_(uplink),
       observer_(observer) {
   tables.on_addresses_changing = std::bind_front(&GatewaySources::on_vm_changing, &gateway_sources);
+  tables.on_location_changing = [this](const Vm& vm) { kernel_sender.remove_routes(vm); };
+  tables.on_peer_removed = std::bind_front(&KernelSender::remove_peer, &kernel_sender);
+  control.get_sender_limits().on_limit = [this](wire::Ipv4Address peer, VmKey source) {
+    if (LocalPort* port = ports.find(source)) {
+      kernel_sender.remove_routes(*port, peer);
+    }
+  };
   control.register_handler(wire::kMoveBatch, MessageRole::kRequest, moves);
 }
 
@@ -185,8 +193,16 @@ void Pipeline::resume_release() {
 
 size_t Pipeline::poll_port(LocalPort& port) {
   check_stalled_uplink();
-  const size_t frame_count =
-      port.broadcast.peers.empty() ? forward_port_batch(port, kBatchSize) : 1;
+  size_t frame_count = 1;
+  if (port.broadcast.peers.empty()) [[likely]] {
+    if (port.kernel_source != nullptr) {
+      kernel_sender.begin_port_read(port);
+    }
+    frame_count = forward_port_batch(port, kBatchSize);
+    if (port.kernel_source != nullptr) {
+      kernel_sender.finish_port_read(port, frame_count);
+    }
+  }
   if (!port.broadcast.peers.empty()) [[unlikely]] {
     continue_broadcast(port, kBroadcastStepSize);
   }
@@ -376,6 +392,9 @@ void Pipeline::forward_held_frame(HeldFrame& frame) {
     if (control.get_sender_limits().admit_frame(*destination->peer, source, frame.source))
         [[likely]] {
       destination->peer->send(source.encapsulation, frame);
+      if (kernel_sender.is_enabled()) {
+        offer_route(source, *destination, frame);
+      }
     }
   } else if (destination->port != nullptr) {
     deliver_locally(source, *destination, frame);

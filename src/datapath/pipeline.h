@@ -8,6 +8,7 @@
 // overlap.
 #pragma once
 
+#include "datapath/adopted/kernel_sender.h"
 #include "datapath/control_handler.h"
 #include "datapath/membership/gateway_sources.h"
 
@@ -52,6 +53,7 @@ class Pipeline final : private MoveForwarder {
   Transmitter transmitter;
   PeerSchedule schedule;
   LocalPorts ports;
+  KernelSender kernel_sender;
   Tables tables;
   protocol::Responder responder;
   Moves moves;
@@ -96,6 +98,9 @@ class Pipeline final : private MoveForwarder {
   size_t forward_port_batch(LocalPort& port, size_t max_copy_count);
   /// `destination` is the VM with the frame's destination MAC, or null.
   void forward(Vm& source, Vm* destination, const ValidatedFrame& frame);
+  /// Offers the classifier the later frames between the addresses of `frame`, which forward() has
+  /// given to the peer of `destination`.
+  void offer_route(Vm& source, const Vm& destination, const ValidatedFrame& frame);
   /// Returns how many of `frames` it has forwarded or dropped.
   size_t forward_frames(Vm& source, std::span<const wire::Bytes> frames, size_t max_copy_count);
   /// Returns false, after counting the drop, unless `source` may send from `mac`.

@@ -21,6 +21,17 @@ class RateLimiter {
     capacity_ = std::max(rate * kBurstDuration.count(), min_burst);
   }
   bool is_enabled() const { return rate_ != 0; }
+  double get_rate() const { return rate_; }
+  double get_capacity() const { return capacity_; }
+  /// The bucket's content at get_update_time().
+  double get_tokens() const { return tokens_; }
+  protocol::Time get_update_time() const { return updated_at_; }
+
+  /// Takes what another limiter has admitted up to `now`, as far as the bucket holds it.
+  void consume(double amount, protocol::Time now) {
+    const std::chrono::duration<double> elapsed = now - std::exchange(updated_at_, now);
+    tokens_ = std::clamp(tokens_ + rate_ * elapsed.count() - amount, 0.0, capacity_);
+  }
 
   /// Returns false, and takes nothing, if the bucket holds less than `amount`. The caller may be
   /// `max_delay` late, so the bucket also keeps what the rate has yielded in that time.

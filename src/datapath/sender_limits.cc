@@ -164,14 +164,20 @@ void SenderLimits::on_message(Peer& /*peer*/, const InboundPacket& packet,
     return;
   }
   const double rate = wire::load_big_endian<uint32_t>(&message.payload[12]);
-  Limit& limit =
-      limits_
-          .try_emplace({packet.source, wire::load_big_endian<uint32_t>(message.payload.data()),
-                        wire::load_big_endian<uint64_t>(&message.payload[4])},
-                       Limit{.token_count = get_burst_size(rate), .refilled_at = now})
-          .first->second;
+  const VmKey source = {wire::load_big_endian<uint32_t>(message.payload.data()),
+                        wire::load_big_endian<uint64_t>(&message.payload[4])};
+  Limit& limit = limits_
+                     .try_emplace({packet.source, source.vni, source.mac},
+                                  Limit{.token_count = get_burst_size(rate), .refilled_at = now})
+                     .first->second;
   limit.frames_per_second = rate;
   limit.received_at = last_received_time_ = now;
+  on_limit(packet.source, source);
+}
+
+bool SenderLimits::has_current_limit(wire::Ipv4Address peer, VmKey source) const {
+  const auto entry = limits_.find({peer, source.vni, source.mac});
+  return entry != limits_.end() && context_.now - entry->second.received_at <= kLimitDuration;
 }
 
 bool SenderLimits::check_limit(const Peer& peer, const Vm& source, wire::MacAddress address) {

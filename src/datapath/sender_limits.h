@@ -41,6 +41,13 @@ class SenderLimits final : private MessageHandler {
   bool admit_frame(const Peer& peer, const Vm& source, wire::MacAddress address) {
     return limits_.empty() || check_limit(peer, source, address);
   }
+  /// True if `peer` limits the frames from the primary address of `source`.
+  bool has_limit(wire::Ipv4Address peer, VmKey source) const {
+    return !limits_.empty() && has_current_limit(peer, source);
+  }
+
+  /// Called with the arguments for which has_limit() has become true.
+  std::function<void(wire::Ipv4Address, VmKey)> on_limit;
 
  private:
   /// A host and the index of one of its workers.
@@ -58,6 +65,7 @@ class SenderLimits final : private MessageHandler {
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
   bool check_limit(const Peer& peer, const Vm& source, wire::MacAddress address);
+  bool has_current_limit(wire::Ipv4Address peer, VmKey source) const;
   void send_limits();
   void decay_measurement();
 

@@ -148,6 +148,7 @@ void Tables::remove_entries(const schema::TableUpdate& update, VmListener& liste
     if (std::ranges::none_of(learned_locations_, [&](const auto& entry) {
           return entry.second.version > revision_ && entry.second.host == address;
         })) {
+      on_peer_removed(address);
       peers_.erase(address);
     }
   }
@@ -298,8 +299,13 @@ void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& li
       }
     }
   }
-  listener.on_placement_changing(vm, placement);
   const protocol::PortRole role = placement.get_role(address);
+  if (vm.host != placement.get_current().host || vm.is_moving != placement.is_moving() ||
+      vm.needs_grants == placement.is_settled() ||
+      (vm.port != nullptr) != (role != protocol::PortRole::kNone)) {
+    on_location_changing(vm);
+  }
+  listener.on_placement_changing(vm, placement);
   vm.host = placement.get_current().host;
   vm.peer = find_peer(vm.host);
   vm.is_moving = placement.is_moving();
@@ -315,6 +321,7 @@ void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& li
 
 void Tables::remove_vm(Vm& vm, VmListener& listener) {
   on_addresses_changing(vm);
+  on_location_changing(vm);
   listener.on_vm_removed(vm);
   set_local(vm, false);
   vm_index_.erase(vm.key);

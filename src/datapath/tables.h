@@ -137,6 +137,10 @@ class Tables {
 
   /// Called before a VM is removed, or its further addresses change.
   std::function<void(const Vm&)> on_addresses_changing = [](const Vm&) {};
+  /// Called before a VM is removed, changes its host or its port, or begins or ends a move.
+  std::function<void(const Vm&)> on_location_changing = [](const Vm&) {};
+  /// Called before the peer with that address is destroyed.
+  std::function<void(wire::Ipv4Address)> on_peer_removed = [](wire::Ipv4Address) {};
 
  private:
   /// One multiplication. Only the inventory inserts keys, so a guest cannot force collisions.

@@ -70,6 +70,10 @@ class Uplink {
   /// guests, do not poll ports meanwhile, except quiet ones while is_stalled(). Keep treating the
   /// uplink as usual: receive() transmits the queue, and on_readable announces free space.
   virtual bool is_congested() const { return false; }
+  /// True if send() has packets for `destination` that it has not given to the kernel yet.
+  virtual bool has_queued_packets(wire::Ipv4Address /*destination*/) const {
+    return is_congested();
+  }
   /// True while a further packet would join a long queue, or that of a link that is down. It could
   /// expire there, so the engine holds tenant frames, and sends only control messages.
   virtual bool is_stalled() const { return false; }

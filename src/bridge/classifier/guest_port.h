@@ -3,6 +3,7 @@
 
 #include "bridge/classifier/frames.h"
 #include "bridge/classifier/owner_change.h"
+#include "bridge/fast_path/transmit.h"
 
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
@@ -121,6 +122,12 @@ inline int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice
   }
   if (is_link_local_group(addresses.destination)) {
     return kDrop;
+  }
+  if (is_bypassing(get_port_mode(device.slot)) && slot->location == kLocal) {
+    if (const int action = transmit_frame(skb, device.vni, mac, kSentByBypass);
+        action != kContinue) {
+      return action;
+    }
   }
   copy_if_oversize(skb, device, *slot, addresses);
   return kContinue;

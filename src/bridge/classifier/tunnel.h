@@ -3,6 +3,7 @@
 
 #include "bridge/classifier/frames.h"
 #include "bridge/classifier/owner_change.h"
+#include "bridge/fast_path/transmit.h"
 #include "wire/directed_copy.h"
 #include "wire/owner_change_frame.h"
 
@@ -162,16 +163,24 @@ inline int send_to_tunnel(__sk_buff* skb, State& state, const SteeringDevice* or
   if (bool is_held = false; select_sender(skb, state, *origin, is_held) == kOwnerKernel) {
     return is_held ? kDrop : kContinue;
   }
+  if (const FastPathMode mode = get_port_mode(origin->slot);
+      mode != kSlowPath && !is_bypassing(mode) && source->location == kLocal) {
+    if (const int action = transmit_frame(skb, origin->vni, source->mac, kSentByBridge);
+        action != kContinue) {
+      return action;
+    }
+  }
   CurrentFrame* frame = get_current_frame(skb, state);
   if (frame == nullptr) {
     return kDrop;
   }
   const Addresses addresses = load_addresses(skb);
   if (!is_group_address(addresses.destination)) {
-    if (!claim_frame(skb, *frame)) {
-      return kDrop;
-    }
-  } else if (const uint64_t annotation = find_annotation(*origin, *source, addresses.source)) {
+    return claim_frame(skb, *frame)
+               ? punt_frame(skb, state, origin->vni, addresses, source->relay_ifindex)
+               : kDrop;
+  }
+  if (const uint64_t annotation = find_annotation(*origin, *source, addresses.source)) {
     annotate_frame(skb, annotation | frame->generation);
   }
   return send_to_relay(state, *source);

@@ -79,6 +79,13 @@ void Pipeline::forward_annotated_frame(Vm& source, size_t index) {
   }
 }
 
+void Pipeline::offer_route(Vm& source, const Vm& destination, const ValidatedFrame& frame) {
+  if (frame.source == source.key.mac && frame.destination == destination.key.mac &&
+      !control.get_sender_limits().has_limit(destination.host, source.key)) {
+    kernel_sender.on_frame_sent(source, destination);
+  }
+}
+
 bool Pipeline::has_bridge_copy(const Vm& source, const Vm& destination) const {
   return annotation_ != 0 &&
          source.port->device->bridge->has_copy(annotation_, destination.key.mac);

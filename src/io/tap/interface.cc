@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/if_tun.h>
+#include <netlink/route/qdisc.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
@@ -53,7 +54,21 @@ void configure_new_interface(const std::string& name) {
                        "configure interface " + name);
 }
 
-OpenDevice open_device(const std::string& name) {
+namespace {
+
+/// Linux discards the packets of a device that is up while it replaces the qdisc.
+void remove_qdisc(const std::string& name) {
+  const std::unique_ptr<rtnl_qdisc, decltype(&::rtnl_qdisc_put)> qdisc(::rtnl_qdisc_alloc(),
+                                                                       ::rtnl_qdisc_put);
+  ::rtnl_tc_set_ifindex(TC_CAST(qdisc.get()), static_cast<int>(::if_nametoindex(name.c_str())));
+  ::rtnl_tc_set_parent(TC_CAST(qdisc.get()), TC_H_ROOT);
+  ::rtnl_tc_set_kind(TC_CAST(qdisc.get()), "noqueue");
+  check_netlink_result(::rtnl_qdisc_add(open_netlink_socket(NETLINK_ROUTE).get(), qdisc.get(),
+                                        NLM_F_CREATE | NLM_F_REPLACE),
+                       "remove the qdisc of interface " + name);
+}
+
+OpenDevice attach_to_device(const std::string& name, bool has_qdisc) {
   ifreq request = make_interface_request(name);
   const std::string operation = "attach to TAP device " + name;
   const bool is_new = ::if_nametoindex(name.c_str()) == 0;
@@ -68,12 +83,25 @@ OpenDevice open_device(const std::string& name) {
   control_device(TUNSETVNETHDRSZ, &header_size);
   control_device(TUNSETOFFLOAD, 0UL | TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN);
   if (is_new) {
+    if (!has_qdisc) {
+      remove_qdisc(name);
+    }
     configure_new_interface(name);
     control_device(TUNSETPERSIST, 1UL);
   } else {
     raise_queue_length(name);
   }
   return {std::move(device), is_own_interface(name)};
+}
+
+}  // namespace
+
+OpenDevice open_device(const std::string& name) {
+  return attach_to_device(name, /*has_qdisc=*/true);
+}
+
+OpenDevice open_relay(const std::string& name) {
+  return attach_to_device(name, /*has_qdisc=*/false);
 }
 
 ino_t get_own_namespace() {

@@ -19,6 +19,8 @@ void configure_new_interface(const std::string& name);
 /// Attaches to the device in the calling thread's network namespace. A missing one is created
 /// persistent and up, with a long queue. Throws std::runtime_error.
 OpenDevice open_device(const std::string& name);
+/// The same, but a new device gets no qdisc. A packet is then readable once its transmit returns.
+OpenDevice open_relay(const std::string& name);
 /// The inode of the calling thread's network namespace.
 ino_t get_own_namespace();
 /// Empty if the TAP descriptor's device is in another namespace. Throws std::runtime_error.

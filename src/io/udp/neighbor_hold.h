@@ -34,6 +34,7 @@ class NeighborHold {
 
   /// Returns the number of packets that the sender has refused.
   size_t send(std::span<const datapath::OutboundPacket> packets);
+  bool has_packets(wire::Ipv4Address destination) const { return queues_.contains(destination); }
   /// Gives all packets to the kernel, so that those of another sender on this host follow them.
   void release_queues();
   /// Those that the queues have refused or expired, and those that the sender then refused.
