@@ -40,6 +40,8 @@ struct QueueShares {
   /// See ShareAccount::begin_handover().
   uint32_t handover_number;
   uint32_t accepted_handover_number;
+  /// Nonzero once a packet has come through NAPI. See get_datagram_cost().
+  uint64_t has_napi_packets;
   /// By get_share_index().
   int32_t costs[kShareCount];  // NOLINT(modernize-avoid-c-arrays)
 };
@@ -48,9 +50,12 @@ struct QueueShares {
 inline constexpr uint32_t kVniOffset = 4;
 inline constexpr uint32_t kMinTunnelHeaderSize = 8;
 
-/// An estimate of the socket memory of a datagram, or of a run of them that GRO has coalesced.
-constexpr int32_t get_datagram_cost(uint32_t payload_size, uint32_t segment_count) {
-  return static_cast<int32_t>(payload_size + 256 * segment_count + 512);
+/// An estimate of the socket memory of a datagram, or of a run of them. A run that GRO has
+/// coalesced keeps a buffer for each segment. GRO needs NAPI, and without it a run is the one
+/// buffer that its sender has given to a virtual device.
+constexpr int32_t get_datagram_cost(uint32_t payload_size, uint32_t segment_count,
+                                    bool has_napi_packets) {
+  return static_cast<int32_t>(payload_size + 256 * (has_napi_packets ? segment_count : 1) + 512);
 }
 
 }  // namespace overlay::io

@@ -36,6 +36,9 @@ class ShareAccount {
   }
   void finish_batch();
 
+  bool has_napi_packets() const {
+    return __atomic_load_n(&shares_->has_napi_packets, __ATOMIC_RELAXED) != 0;
+  }
   int32_t get_total_cost() const { return __atomic_load_n(&shares_->total_cost, __ATOMIC_RELAXED); }
   /// The queue was found empty. `remaining_cost` is an earlier get_total_cost(), less the credits
   /// since. It is not 0 if the kernel has dropped a charged packet, or if packets preceded the

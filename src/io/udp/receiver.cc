@@ -140,8 +140,9 @@ int32_t Receiver::credit_messages() {
   int32_t total_cost = 0;
   for (const auto& [packet, segment_size] : messages_) {
     const size_t size = packet.payload.size();
-    const int32_t cost = get_datagram_cost(
-        size, size <= segment_size ? 1 : (size + segment_size - 1) / segment_size);
+    const int32_t cost =
+        get_datagram_cost(size, size <= segment_size ? 1 : (size + segment_size - 1) / segment_size,
+                          account.has_napi_packets());
     account.credit_packet(size < kMinTunnelHeaderSize
                               ? 0
                               : wire::load_big_endian<uint32_t>(&packet.payload[kVniOffset]) >> 8,

@@ -70,6 +70,10 @@ extern "C" [[gnu::section("socket")]] int64_t overlay_shares(__sk_buff* skb) {
     count_drop(*shares, decode_vni(raw_vni), segment_count);
     return kDrop;
   }
-  charge_packet(*shares, decode_vni(raw_vni), get_datagram_cost(payload_size, segment_count));
+  if (shares->has_napi_packets == 0 && skb->napi_id != 0) {
+    shares->has_napi_packets = 1;
+  }
+  charge_packet(*shares, decode_vni(raw_vni),
+                get_datagram_cost(payload_size, segment_count, shares->has_napi_packets != 0));
   return kAccept;
 }
