@@ -132,7 +132,7 @@ inline int punt_frame(__sk_buff* skb, State& state, uint32_t vni, const Addresse
   begin_punt(bucket, key);
   send_clone(skb, relay_ifindex);
   finish_punt(bucket);
-  return TC_ACT_STOLEN;
+  return kDrop;
 }
 
 }  // namespace overlay::bridge::bpf
