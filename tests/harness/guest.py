@@ -1,0 +1,178 @@
+"""VMs on a host's bridges."""
+
+import fcntl
+import os
+import socket
+import struct
+import subprocess
+
+from harness.namespace import Namespace, wait_until
+
+ETHER_TYPE = 0x88B6
+BROADCAST_MAC = "ff:ff:ff:ff:ff:ff"
+TUNSETIFF = 0x400454CA
+IFF_TAP_NO_PI = 0x1002
+SO_RCVBUFFORCE = 33
+
+
+def parse_mac(text):
+    return bytes.fromhex(text.replace(":", ""))
+
+
+class Guest:
+    """`port` is its device on the host, and `bridge_port` the port of its network's bridge. They
+    differ behind a firewall bridge."""
+
+    def __init__(self, host, vni, name=None, mac=None):
+        self.host, self.vni = host, vni
+        self.index = next(host.fleet.guest_indexes)
+        self.name = name or f"vm{self.index}"
+        self.mac = mac or f"52:54:00:00:{self.index >> 8:02x}:{self.index & 255:02x}"
+        self.layout = host.fleet.layout
+        self.port = f"vnet{self.index}"
+        self.bridge_port = f"fwpr{self.index}" if self.layout.has_firewall_bridges else self.port
+        host.fleet.guests.append(self)
+
+    def open_frame_descriptor(self):
+        """Returns a non-blocking descriptor that reads and writes the guest's frames."""
+        raise NotImplementedError
+
+    def _attach_port(self, host):
+        host.create_network(self.vni)
+        bridge = host.get_bridge_name(self.vni)
+        commands = []
+        if self.layout.has_libvirt_addresses:
+            commands.append(f"ip link set {self.port} address fe{self.mac[2:]}")
+        if self.layout.has_firewall_bridges:
+            own_bridge, link = f"fwbr{self.index}", f"fwln{self.index}"
+            commands += [
+                f"ip link add {own_bridge} type bridge",
+                f"ip link add {self.bridge_port} type veth peer {link}",
+                *(
+                    f"sysctl -qw net.ipv6.conf.{name}.disable_ipv6=1; ip link set {name} up"
+                    for name in (own_bridge, link, self.bridge_port)
+                ),
+                f"ip link set {link} master {own_bridge}",
+                f"ip link set {self.bridge_port} master {bridge}",
+            ]
+            bridge = own_bridge
+        commands += [
+            f"sysctl -qw net.ipv6.conf.{self.port}.disable_ipv6=1",
+            f"ip link set {self.port} mtu {self.layout.mtu} master {bridge} up",
+        ]
+        host.run_shell("\n".join(commands))
+
+    def _delete_port(self, host):
+        names = [self.port]
+        if self.layout.has_firewall_bridges:
+            names += [self.bridge_port, f"fwbr{self.index}"]
+        host.run_shell("\n".join(f"ip link delete {name}" for name in names))
+
+    def announce_address(self):
+        """Broadcasts the RARP request with which QEMU announces a guest."""
+        mac = parse_mac(self.mac)
+        header = struct.pack("!HHHBBH", 0x8035, 1, 0x0800, 6, 4, 3)
+        descriptor = self.open_frame_descriptor()
+        frame = parse_mac(BROADCAST_MAC) + mac + header + (mac + bytes(4)) * 2
+        os.write(descriptor, frame.ljust(60, b"\0"))
+        os.close(descriptor)
+
+
+class TapGuest(Guest):
+    """A TAP device without a network stack."""
+
+    def __init__(self, host, vni=100, **options):
+        super().__init__(host, vni, **options)
+        with host.enter_namespace():
+            self.descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+        request = struct.pack("16sH22x", self.port.encode(), IFF_TAP_NO_PI)
+        fcntl.ioctl(self.descriptor, TUNSETIFF, request)
+        self._attach_port(host)
+        # overlayd looks for the descriptor among the processes of its own network namespace.
+        self._hypervisor = host.start_process(
+            "hypervisor", "cat", stdin=subprocess.PIPE, pass_fds=[self.descriptor]
+        )
+
+    def open_frame_descriptor(self):
+        return os.dup(self.descriptor)
+
+    def delete_guest(self):
+        self._delete_port(self.host)
+        self._hypervisor.communicate()
+        os.close(self.descriptor)
+        self.host.fleet.guests.remove(self)
+
+
+class LinuxGuest(Guest, Namespace):
+    """A network namespace behind a veth pair. Its addresses are on the bridge eth0, so they and
+    its connections outlast that pair in a migration."""
+
+    def __init__(self, host, vni=100, has_addresses=True, **options):
+        Guest.__init__(self, host, vni, **options)
+        Namespace.__init__(self, host.fleet, self.name)
+        self.ipv4, self.ipv6 = f"10.{vni % 256}.0.{self.index}", f"fd00:{vni % 256}::{self.index}"
+        self._nic_count = 0
+        self.run_shell(
+            f"ip link add eth0 address {self.mac} mtu {self.layout.mtu} up "
+            "type bridge mcast_snooping 0"
+        )
+        if has_addresses:
+            self.run_shell(
+                f"ip address add {self.ipv4}/24 broadcast + dev eth0; "
+                f"ip address add {self.ipv6}/64 dev eth0 nodad"
+            )
+        self._create_port(host)
+        self._resume_guest()
+
+    def _create_port(self, host):
+        self._nic_count += 1
+        self._nic = f"nic{self._nic_count}"
+        host.run_shell(
+            f"ip link add {self.port} type veth "
+            f"peer {self._nic} address {self.mac} mtu {self.layout.mtu} netns {self.name}"
+        )
+        self.run_shell(
+            f"sysctl -qw net.ipv6.conf.{self._nic}.disable_ipv6=1; ip link set {self._nic} up"
+        )
+        self._attach_port(host)
+
+    def _resume_guest(self):
+        self.run_shell(f"ip link set {self._nic} master eth0")
+        # Linux can take a second to notice a carrier, unless somebody asks for the device.
+        for namespace, port in ((self, self._nic), (self.host, self.port)):
+            wait_until(
+                lambda: "state forwarding"
+                in namespace.run_shell(f"ip -d link show {port}; ip link show {port}"),
+                f"the bridge of {port} in {namespace.name} forwards",
+            )
+        wait_until(lambda: "state UP" in self.run_shell("ip link show eth0"), "eth0 is up")
+
+    def migrate_guest(self, host, on_prepared=lambda: None):
+        """Calls `on_prepared` while both hosts have a port, and the guest runs on the old one."""
+        old_host, old_nic = self.host, self._nic
+        self._create_port(host)
+        on_prepared()
+        self.run_shell(f"ip link set {old_nic} nomaster")
+        self.host = host
+        self._resume_guest()
+        self.announce_address()
+        self._delete_port(old_host)
+
+    def delete_guest(self):
+        self._delete_port(self.host)
+        self.delete_namespace()
+        self.fleet.guests.remove(self)
+
+    def open_frame_descriptor(self):
+        with self.enter_namespace():
+            handle = socket.socket(socket.AF_PACKET, socket.SOCK_RAW | socket.SOCK_NONBLOCK)
+            handle.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
+            handle.bind(("eth0", ETHER_TYPE))
+        return handle.detach()
+
+    def can_ping(self, address, timeout_s=1):
+        result = self.run_command("ping", "-qc1", f"-W{timeout_s}", address, check=False)
+        return result.returncode == 0
+
+    def wait_for_ping(self, address):
+        wait_until(lambda: self.can_ping(address, 0.2), f"{self.name} reaches {address}")
