@@ -461,13 +461,19 @@ void Netlink::delete_link(int ifindex) {
 
 std::vector<std::string> Netlink::list_qdiscs(int ifindex) {
   std::vector<std::string> kinds;
+  for (const auto& [qdisc_ifindex, kind] : list_all_qdiscs()) {
+    if (qdisc_ifindex == ifindex) {
+      kinds.push_back(kind);
+    }
+  }
+  return kinds;
+}
+
+std::multimap<int, std::string> Netlink::list_all_qdiscs() {
+  std::multimap<int, std::string> kinds;
   visit_objects<rtnl_tc>(
       [&](nl_cache** cache) { return rtnl_qdisc_alloc_cache(socket_.get(), cache); }, "list qdiscs",
-      [&](rtnl_tc* qdisc) {
-        if (rtnl_tc_get_ifindex(qdisc) == ifindex) {
-          kinds.emplace_back(rtnl_tc_get_kind(qdisc));
-        }
-      });
+      [&](rtnl_tc* qdisc) { kinds.emplace(rtnl_tc_get_ifindex(qdisc), rtnl_tc_get_kind(qdisc)); });
   return kinds;
 }
 

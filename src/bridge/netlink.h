@@ -122,6 +122,8 @@ class Netlink {
   void delete_link(int ifindex);
   /// Returns the kinds of the device's qdiscs, such as "htb" and "ingress".
   std::vector<std::string> list_qdiscs(int ifindex);
+  /// The same for all devices, by ifindex.
+  std::multimap<int, std::string> list_all_qdiscs();
   /// Returns the number of packets in the device's qdiscs, or nothing if none of them delays
   /// packets that the device would accept.
   std::optional<uint64_t> get_shaper_backlog(int ifindex);

@@ -89,6 +89,11 @@ FileDescriptor find_program_on_any_device(const ProgramSite& site) {
   return {};
 }
 
+size_t count_tcx_programs(int ifindex, const ProgramSite& site) {
+  uint32_t count = 0;
+  return bpf_prog_query(ifindex, get_tcx_type(site), 0, nullptr, nullptr, &count) == 0 ? count : 0;
+}
+
 std::optional<std::string> find_obsolete_classifier() {
   redirect_libbpf_log();
   if (!find_program_on_any_device({"overlay_steer", false, 0x4f56})) {

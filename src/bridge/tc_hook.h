@@ -35,6 +35,8 @@ inline constexpr ProgramSite kHandBackSite = {"overlay_copies", true, 0x4f58};
 common::FileDescriptor find_program(int ifindex, const ProgramSite& site);
 /// Returns the program on any device, or an invalid descriptor.
 common::FileDescriptor find_program_on_any_device(const ProgramSite& site);
+/// Of any name, in the direction of `site`. Returns 0 before Linux 6.6.
+size_t count_tcx_programs(int ifindex, const ProgramSite& site);
 /// Returns the refusal's text if a device has the classifier of release 0.2.0.
 std::optional<std::string> find_obsolete_classifier();
 /// Returns false if the device has a clsact or an ingress qdisc already.

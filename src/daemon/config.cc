@@ -115,6 +115,7 @@ void read_worker_settings(TomlReader& root, Config& config) {
   config.busy_poll_duration = microseconds(root.get_integer("busy_poll_us", 0, 1'000'000, {50}));
   config.coalesce_interval = microseconds(root.get_integer("coalesce_us", 0, 10'000, {0}));
   config.hold_capacity_bytes = root.get_integer<size_t>("hold_capacity_mib", 1, 4096, 16) << 20;
+  config.uses_fast_path = root.get<bool>("fast_path", true);
 }
 
 }  // namespace

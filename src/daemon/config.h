@@ -36,6 +36,7 @@ struct Config {
   std::chrono::microseconds busy_poll_duration{};
   std::chrono::microseconds coalesce_interval{};
   size_t hold_capacity_bytes = 0;
+  bool uses_fast_path = true;
   wire::DscpClasses dscp_classes;
   std::optional<common::Endpoint> metrics_address;
   ControllerConfig controller;

@@ -108,7 +108,7 @@ class Daemon {
   HandoverSource handover_;
   AdoptedPorts adopted_ports_;
   OwnerChangeServer owner_changes_{config_, loop_, host_};
-  PortCaptures captures_;
+  PortCaptures captures_{[this](const auto& vms) { adopted_ports_.set_captured_vms(vms); }};
   AdminServer admin_server_;
   CommandRunner commands_;
   datapath::TableSource table_source_ = datapath::TableSource::kThisBoot;

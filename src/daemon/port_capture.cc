@@ -92,6 +92,7 @@ admin::CapturedFrames PortCaptures::handle_request(const admin::CaptureRequest& 
   if (capture == captures_.end()) {
     capture = captures_.insert(capture, {connection, vm, std::make_shared<CaptureBuffer>(request)});
     set_observer(*data_plane, vm, capture->buffer);
+    report_change();
   } else if (capture->connection.lock() != connection.lock()) {
     throw std::runtime_error(fmt::format("another client captures vm '{}'", request.vm_name()));
   }
@@ -99,12 +100,21 @@ admin::CapturedFrames PortCaptures::handle_request(const admin::CaptureRequest& 
 }
 
 void PortCaptures::end_closed_captures(DataPlane* data_plane) {
-  captures_.remove_if([&](const Capture& capture) {
+  const size_t ended_count = captures_.remove_if([&](const Capture& capture) {
     if (capture.connection.expired() && data_plane != nullptr) {
       set_observer(*data_plane, capture.vm, nullptr);
     }
     return capture.connection.expired();
   });
+  if (ended_count != 0) {
+    report_change();
+  }
+}
+
+void PortCaptures::report_change() const {
+  std::vector<datapath::VmKey> vms;
+  std::ranges::transform(captures_, std::back_inserter(vms), &Capture::vm);
+  on_change_(vms);
 }
 
 void write_capture(const std::filesystem::path& runtime_directory,

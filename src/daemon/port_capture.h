@@ -31,6 +31,11 @@ class CaptureBuffer final : public datapath::FrameObserver {
 /// The running captures. Control thread only.
 class PortCaptures {
  public:
+  using Listener = std::function<void(const std::vector<datapath::VmKey>&)>;
+
+  /// `on_change` gets the captured VMs whenever they have changed.
+  explicit PortCaptures(Listener on_change) : on_change_(std::move(on_change)) {}
+
   /// Starts the connection's capture if it has none, and returns its new frames. Throws
   /// std::runtime_error if the VM has no port on this host or another client captures it.
   admin::CapturedFrames handle_request(const admin::CaptureRequest& request,
@@ -45,6 +50,9 @@ class PortCaptures {
     std::shared_ptr<CaptureBuffer> buffer;
   };
 
+  void report_change() const;
+
+  Listener on_change_;
   std::list<Capture> captures_;
 };
 

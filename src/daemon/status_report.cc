@@ -18,7 +18,35 @@ Json describe_assignment(const schema::Assignment& assignment) {
           {"finalized", assignment.finalized()}};
 }
 
-Json describe_ports(DataPlane& data_plane) {
+constexpr std::array kPortPathNames = {"slow", "bridged", "bypass"};
+constexpr std::array kReceivePathNames = {"slow", "stack", "direct"};
+constexpr size_t kMaxListedPeerCount = 16;
+
+/// Returns null for a VM without an adopted port.
+const bridge::Selection<bridge::FastPathMode>* find_port_path(
+    const std::optional<bridge::FastPathStatus>& fast_path, datapath::VmKey vm) {
+  const bridge::AddressKey key = {vm.mac, vm.vni, 0};
+  return fast_path && fast_path->ports.contains(key) ? &fast_path->ports.at(key) : nullptr;
+}
+
+Json describe_fast_path(const bridge::FastPathStatus& status) {
+  const auto describe_reception = [](const bridge::Selection<bridge::ReceiveMode>& selection) {
+    return Json{{"path", kReceivePathNames.at(selection.mode)}, {"reason", selection.reason}};
+  };
+  Json slow_peers = Json::object();
+  for (const auto& [address, reason] : status.slow_peers) {
+    if (slow_peers.size() < kMaxListedPeerCount) {
+      slow_peers[common::format_ipv4(address)] = reason;
+    }
+  }
+  return {{"receive_vxlan", describe_reception(status.vxlan_receive)},
+          {"receive_geneve", describe_reception(status.geneve_receive)},
+          {"peer_count", status.peer_count},
+          {"slow_peer_count", status.slow_peers.size()},
+          {"slow_peers", slow_peers}};
+}
+
+Json describe_ports(DataPlane& data_plane, const std::optional<bridge::FastPathStatus>& fast_path) {
   static constexpr std::array kTypeNames = {"vhost-user", "tap", "adopted"};
   static constexpr std::array kGuestStateNames = {"unknown", "attached", "detached"};
   Json result = Json::array();
@@ -31,6 +59,10 @@ Json describe_ports(DataPlane& data_plane) {
          {"type", kTypeNames.at(entry.vm.port_type())},
          {"worker", entry.worker_index},
          {"guest", kGuestStateNames.at(static_cast<size_t>(entry.port->get_guest_state()))}});
+    if (const auto* selection = find_port_path(fast_path, key)) {
+      result.back()["path"] = kPortPathNames.at(selection->mode);
+      result.back()["path_reason"] = selection->reason;
+    }
     for (size_t index = 0; index < datapath::kVmCounterCount; ++index) {
       result.back()[std::string(datapath::kVmCounterInfo[index].name)] = counters[key][index];
     }
@@ -125,6 +157,32 @@ void add_vm_metrics(DataPlane& data_plane, MetricList& metrics) {
   }
 }
 
+void add_fast_path_metrics(DataPlane& data_plane,
+                           const std::optional<bridge::FastPathStatus>& status,
+                           MetricList& metrics) {
+  if (!status) {
+    return;
+  }
+  metrics.add_family("receive_path", "1 for the path of each format's packets from the uplinks");
+  for (const auto& [format, selection] :
+       {std::pair("vxlan", status->vxlan_receive), {"geneve", status->geneve_receive}}) {
+    metrics.add_sample(1, {{"format", format},
+                           {"path", kReceivePathNames.at(selection.mode)},
+                           {"reason", replace_invalid_utf8(selection.reason)}});
+  }
+  metrics.add_gauge("slow_peers", "Peers to which a route, filter or policy makes overlayd send",
+                    status->slow_peers.size());
+  metrics.add_family("vm_path", "1 for the path of each adopted VM's frames");
+  for (const auto& [key, entry] : data_plane.get_ports().get_entries()) {
+    if (const auto* selection = find_port_path(status, key)) {
+      metrics.add_sample(1, {{"vm", entry.vm.name()},
+                             {"vni", std::to_string(key.vni)},
+                             {"path", kPortPathNames.at(selection->mode)},
+                             {"reason", replace_invalid_utf8(selection->reason)}});
+    }
+  }
+}
+
 void add_peer_metrics(const std::vector<schema::PeerReport>& peers, MetricList& metrics) {
   metrics.add_family("active_peers", "Peers that were recently sent tenant frames, by format");
   for (const wire::Format format : wire::kFormats) {
@@ -145,7 +203,7 @@ std::string replace_invalid_utf8(const std::string& text) {
 }
 
 std::string format_status_json(const StatusSources& sources) {
-  const auto& [config, host, status, controller_endpoint, collect_counters] = sources;
+  const auto& [config, host, status, controller_endpoint, collect_counters, fast_path] = sources;
   const auto& assignment = host.state.get_assignment();
   const auto* udp_config = std::get_if<io::UdpUplinkConfig>(&config.uplink.device);
   DataPlane* data_plane = host.data_plane.get();
@@ -171,7 +229,8 @@ std::string format_status_json(const StatusSources& sources) {
       {"applied_revision", status.applied_revision()},
       {"saved_revision", status.saved_revision()},
       {"error", status.error()},
-      {"ports", data_plane != nullptr ? describe_ports(*data_plane) : Json::array()},
+      {"fast_path", fast_path ? describe_fast_path(*fast_path) : Json()},
+      {"ports", data_plane != nullptr ? describe_ports(*data_plane, fast_path) : Json::array()},
       {"peers",
        data_plane != nullptr ? describe_peers(data_plane->summarize_peers()) : Json::array()},
       {"counters", data_plane != nullptr ? collect_counters() : CounterMap()}};
@@ -193,16 +252,16 @@ std::string format_status_text(const std::string& status_json) {
   const Json document = Json::parse(status_json);
   std::string text;
   for (const auto& [key, value] : document.items()) {
-    const bool is_counters = key == "counters";
-    if (!is_counters && key != "ports" && key != "peers") {
+    const bool has_names = value.is_object() && (key == "counters" || key == "fast_path");
+    if (!has_names && key != "ports" && key != "peers") {
       text += fmt::format("{:<22}{}\n", key, format_value(value));
       continue;
     }
     text += key + "\n";
     for (const auto& [name, element] : value.items()) {
-      if (!is_counters) {
+      if (!has_names) {
         text += fmt::format("  {}\n", format_value(element));
-      } else if (element != 0) {
+      } else if (element != 0 && !element.empty()) {
         text += fmt::format("  {:<28}{}\n", name, format_value(element));
       }
     }
@@ -211,7 +270,7 @@ std::string format_status_text(const std::string& status_json) {
 }
 
 std::string format_metrics(const StatusSources& sources) {
-  const auto& [config, host, status, controller_endpoint, collect_counters] = sources;
+  const auto& [config, host, status, controller_endpoint, collect_counters, fast_path] = sources;
   MetricList metrics;
   metrics.add_gauge(
       "build_info", "The host's name and build", 1,
@@ -237,6 +296,7 @@ std::string format_metrics(const StatusSources& sources) {
   if (host.data_plane) {
     metrics.add_gauge("ports", "VM ports", host.data_plane->get_ports().get_entries().size());
     add_vm_metrics(*host.data_plane, metrics);
+    add_fast_path_metrics(*host.data_plane, fast_path, metrics);
     add_peer_metrics(host.data_plane->summarize_peers(), metrics);
     add_counter_metrics(sources.collect_counters(), metrics);
   }

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "bridge/fast_path/fast_path.h"
 #include "daemon/host_resources.h"
 
 namespace overlay::daemon {
@@ -15,6 +16,8 @@ struct StatusSources {
   std::string controller_endpoint;
   /// Only while the host is live.
   std::function<CounterMap()> collect_counters;
+  /// Only on an adopted host.
+  std::optional<bridge::FastPathStatus> fast_path;
 };
 
 /// Device names and paths can have any bytes, but protobuf parses only UTF-8 in a string.

@@ -32,13 +32,16 @@ bool matches_destination(const Policy& policy, uint8_t direction, const UdpFlow&
          matches_port(selector.dport, selector.dport_mask, flow.destination_port);
 }
 
+/// The selector of a route-based VPN has no port, and matches every packet of other routes too.
+bool is_route_based(const Policy& policy) {
+  return policy.is_conditional && policy.info.sel.dport_mask == 0;
+}
+
 /// Returns the policy that may apply a transform to VXLAN from any source port, or null.
 const Policy* find_vxlan_policy(const std::vector<Policy>& policies, uint8_t direction,
                                 wire::Ipv4Address source, wire::Ipv4Address destination) {
   for (const Policy& policy : policies) {
-    // The selector of a route-based VPN has no port, and matches every packet of other routes too.
-    const bool is_route_based = policy.is_conditional && policy.info.sel.dport_mask == 0;
-    if (is_route_based ||
+    if (is_route_based(policy) ||
         !matches_destination(policy, direction, {source, destination, 0, wire::get_vxlan_port()})) {
       continue;
     }
@@ -104,6 +107,13 @@ bool IpsecPolicies::has_vxlan_port_policy() const {
 bool IpsecPolicies::protects_vxlan(wire::Ipv4Address host, wire::Ipv4Address peer) const {
   return find_vxlan_policy(policies_, XFRM_POLICY_OUT, host, peer) != nullptr ||
          find_vxlan_policy(policies_, XFRM_POLICY_IN, peer, host) != nullptr;
+}
+
+bool IpsecPolicies::may_restrict(uint8_t direction, const UdpFlow& flow) const {
+  return std::ranges::any_of(policies_, [&](const Policy& policy) {
+    return (policy.has_template || policy.info.action == XFRM_POLICY_BLOCK) &&
+           !is_route_based(policy) && matches_destination(policy, direction, flow);
+  });
 }
 
 bool IpsecPolicies::would_expose(const UdpFlow& flow) const {

@@ -39,6 +39,9 @@ class IpsecPolicies {
   /// the VXLAN packets for its destination. Ports of 0 stand for a raw socket, whose packets match
   /// no port.
   bool would_expose(const UdpFlow& flow) const;
+  /// True if a policy of the XFRM_POLICY_* `direction` may transform or block `flow`, from any
+  /// source port.
+  bool may_restrict(uint8_t direction, const UdpFlow& flow) const;
 
  private:
   /// In the order of their precedence.

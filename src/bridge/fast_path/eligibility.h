@@ -9,9 +9,12 @@ namespace overlay::bridge::bpf {
 extern "C" {
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, FastPathModes, 1, BPF_F_MMAPABLE>
     mode_map;
-/// Linux allocates a bucket for each possible entry, and an entry only when it is used.
-[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_HASH, NextHopKey, NextHop, 1 << 16, BPF_F_NO_PREALLOC>
+[[gnu::section(
+    ".maps")]] Map<BPF_MAP_TYPE_HASH, wire::Ipv4Address, NextHop, 8192, BPF_F_NO_PREALLOC>
     next_hop_map;
+[[gnu::section(
+    ".maps")]] Map<BPF_MAP_TYPE_HASH, wire::Ipv4Address, PortNextHops, 8192, BPF_F_NO_PREALLOC>
+    port_hop_map;
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, FastPathCounts, 1, 0>
     path_count_map;
 }
@@ -37,13 +40,22 @@ inline ReceiveMode get_receive_mode(bool is_geneve) {
   return is_geneve ? modes->geneve_receive_mode : modes->vxlan_receive_mode;
 }
 
-/// Returns null if only overlayd may send these packets. The arguments are in host byte order.
+/// Returns null if only overlayd may send these packets. The arguments are in host byte order,
+/// and `source_port` is a lane's.
 inline const NextHop* find_next_hop(wire::Ipv4Address peer, uint16_t source_port,
                                     uint16_t destination_port) {
-  const NextHop* hop = find_value(next_hop_map, {peer, 0, 0});
-  return hop == nullptr || hop->ifindex != 0
-             ? hop
-             : find_value(next_hop_map, {peer, source_port, destination_port});
+  const NextHop* hop = find_value(next_hop_map, peer);
+  if (hop == nullptr || hop->ifindex != 0) {
+    return hop;
+  }
+  const PortNextHops* table = find_value(port_hop_map, peer);
+  if (table == nullptr) {
+    return nullptr;
+  }
+  const uint32_t number =
+      table->hop_numbers[source_port % kLanePortCount +
+                         (destination_port == kGeneveUdpPort ? kLanePortCount : 0)];
+  return number != 0 ? &table->hops[(number - 1) % kMaxPeerHopCount] : nullptr;
 }
 
 /// `skb` is an IPv4 packet behind any Ethernet header with a unicast destination. Linux replaces

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <array>
-#include <compare>
 #include <cstdint>
 
 #include "bridge/steering_maps.h"
@@ -36,18 +35,8 @@ struct FastPathModes {
   FastPathMode port_modes[kSlotCount];
 };
 
-/// Both ports are 0 in the key of a peer's first entry.
-struct NextHopKey {
-  wire::Ipv4Address peer;
-  uint16_t source_port;
-  uint16_t destination_port;
-
-  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
-  auto operator<=>(const NextHopKey&) const = default;
-};
-
 struct NextHop {
-  /// 0 if the next hop depends on the ports. The peer then has a further entry for each pair.
+  /// 0 if the next hop depends on the ports. The peer then has PortNextHops.
   uint32_t ifindex;
   /// Of that device.
   uint32_t mtu;
@@ -56,6 +45,18 @@ struct NextHop {
   std::array<uint32_t, 4> address;
 
   bool operator==(const NextHop&) const = default;
+};
+
+inline constexpr uint16_t kGeneveUdpPort = wire::kFormatHistory[1].udp_port;
+inline constexpr uint32_t kLanePortCount = wire::kMaxWorkerCount * wire::kLaneCount;
+inline constexpr uint32_t kMaxPeerHopCount = 16;
+
+struct PortNextHops {
+  /// For each lane port in VXLAN, and then in Geneve: 1 plus the index into `hops`, or 0 for none.
+  uint8_t hop_numbers[2 * kLanePortCount];
+  NextHop hops[kMaxPeerHopCount];
+
+  bool operator==(const PortNextHops&) const = default;
 };
 
 enum FastPathCounter : uint32_t {

@@ -329,6 +329,9 @@ void AdoptedPorts::refresh_links(Classifier& classifier) {
   }
   classifier.links = classifier.netlink.list_links();
   classifier.binder.invalidate_cache();
+  if (classifier.fast_path) {
+    classifier.fast_path->get_fast_path().invalidate_devices();
+  }
   classifier.host_problems.clear();
   // None of these may keep the guests' ports from being bound.
   const auto record_failure = [&](std::string_view operation, const auto& step) {
@@ -482,6 +485,40 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
                       std::back_inserter(problems));
   }
   set_problems(std::move(problems));
+  update_fast_path(classifier);
+}
+
+void AdoptedPorts::update_fast_path(Classifier& classifier) {
+  if (!host_.data_plane || !bridge::FastPath::has_maps(classifier.steering)) {
+    return;
+  }
+  const bridge::FastPath::Settings settings = {{config_.uplink.address, wire::get_vxlan_port()},
+                                               config_.uplink.worker_count,
+                                               config_.uses_fast_path};
+  if (!classifier.fast_path || classifier.fast_path->get_fast_path().get_settings() != settings) {
+    classifier.fast_path.emplace(loop_, classifier.steering, classifier.netlink, classifier.links,
+                                 settings);
+  }
+  classifier.fast_path->get_fast_path().set_captured_vms(captured_vms_);
+  classifier.fast_path->follow_tables(host_.state.get_tables());
+}
+
+void AdoptedPorts::set_captured_vms(const std::vector<datapath::VmKey>& vms) {
+  captured_vms_.clear();
+  for (const datapath::VmKey& vm : vms) {
+    captured_vms_.insert({vm.mac, vm.vni, 0});
+  }
+  if (classifier_) {
+    update_ports();
+  }
+}
+
+std::optional<bridge::FastPathStatus> AdoptedPorts::get_fast_path_status() const {
+  if (!classifier_ || !classifier_->fast_path ||
+      classifier_->steering.get_owner() != bridge::kOwnerDaemon) {
+    return std::nullopt;
+  }
+  return classifier_->fast_path->get_fast_path().get_status();
 }
 
 void AdoptedPorts::publish_slots() {
@@ -639,6 +676,12 @@ void AdoptedPorts::add_counters(CounterMap& counters) const {
         std::atomic_ref(classifier_->steering.get_state().drop_counts[counter]).load();
   }
   counters["drop_kernel_decapsulated"] += classifier_->steering.get_kernel_frame_count();
+  if (classifier_->fast_path) {
+    const bridge::FastPathCounts frames = classifier_->fast_path->get_fast_path().get_counts();
+    for (size_t index = 0; index < bridge::kFastPathCounterCount; ++index) {
+      counters[bridge::kFastPathCounterNames[index]] += frames.counts[index];
+    }
+  }
   if (const bridge::Link* segmenter = find_link(classifier_->links, bridge::kSegmenterInputName)) {
     counters["drop_segmenter"] += segmenter->transmit_drop_count;
   }

@@ -9,6 +9,7 @@
 #include "bridge/new_port_hold.h"
 #include "bridge/port_binder.h"
 #include "bridge/socket_redirect.h"
+#include "daemon/adopted/fast_path_monitor.h"
 #include "daemon/adopted/shared_address_monitor.h"
 #include "daemon/config.h"
 #include "daemon/event_loop.h"
@@ -38,8 +39,12 @@ class AdoptedPorts {
   std::string get_warning() const;
   /// The names of the adopted VMs of a managed host whose traffic no classifier gives to overlayd.
   const std::vector<std::string>& get_failed_vms() const { return failed_vms_; }
-  /// Adds the frames that the classifier has dropped.
+  /// Adds the frames that the classifier has dropped or forwarded.
   void add_counters(CounterMap& counters) const;
+  /// Returns nothing unless overlayd is the owner of an adopted host.
+  std::optional<bridge::FastPathStatus> get_fast_path_status() const;
+  /// Puts the ports of `vms` on the slow path, and lets those of the previous call leave it.
+  void set_captured_vms(const std::vector<datapath::VmKey>& vms);
 
  private:
   struct Classifier {
@@ -57,6 +62,8 @@ class AdoptedPorts {
     bridge::LinkMonitor monitor;
     io::Poller::Watch watch;
     std::vector<bridge::Link> links;
+    /// Once the host is live, and the devices have this build's programs.
+    std::optional<FastPathMonitor> fast_path;
     /// Of the programs, the segmenter, the uplinks and the record.
     std::vector<std::string> host_problems;
     std::vector<std::string> bypassed_tunnel_names;
@@ -91,6 +98,7 @@ class AdoptedPorts {
   /// Returns the problem if the frames of new ports cannot be held.
   std::optional<std::string> prepare_new_port_hold(Classifier& classifier);
   void bind_ports(Classifier& classifier, std::span<const bridge::FdbEntry> fdb_entries);
+  void update_fast_path(Classifier& classifier);
   bridge::AdoptedNetworks collect_networks() const;
   void publish_slots();
   void set_problems(std::vector<std::string> problems);
@@ -115,6 +123,7 @@ class AdoptedPorts {
   bool has_seen_hand_back_ = false;
   std::vector<std::string> problems_;
   std::vector<std::string> failed_vms_;
+  std::set<bridge::AddressKey> captured_vms_;
   EventLoop::Timer timer_;
   EventLoop::Timer verification_timer_;
 };

@@ -1,0 +1,96 @@
+// Tells the classifier which ports, peers and formats may use the fast path, and keeps that in step
+// with the host's filters and routes. The maps outlast the process, and the next one corrects them.
+#pragma once
+
+#include "bridge/fast_path/filter_monitor.h"
+#include "bridge/fast_path/next_hop_table.h"
+#include "bridge/steering.h"
+
+namespace overlay::bridge {
+
+inline constexpr std::array<const char*, kFastPathCounterCount> kFastPathCounterNames = {
+    "sent_bridged", "sent_bypass", "received_bridged", "received_bypass"};
+
+struct FastPathStatus {
+  Selection<ReceiveMode> vxlan_receive;
+  Selection<ReceiveMode> geneve_receive;
+  size_t peer_count = 0;
+  /// See NextHopTable::get_obstacles().
+  std::map<wire::Ipv4Address, std::string> slow_peers;
+  /// By the VM's address, with slot 0.
+  std::map<AddressKey, Selection<FastPathMode>> ports;
+};
+
+class FastPath {
+ public:
+  struct Settings {
+    TunnelEndpoint host;
+    uint32_t worker_count = 0;
+    /// False selects the slow path for everything.
+    bool is_enabled = true;
+
+    bool operator==(const Settings&) const = default;
+  };
+
+  /// False while the devices have the programs of a release without a fast path.
+  static bool has_maps(const Steering& steering);
+  /// Throws std::runtime_error.
+  FastPath(Steering& steering, Netlink& netlink, const Settings& settings);
+
+  const Settings& get_settings() const { return settings_; }
+  /// Call update_paths() while one of them is readable.
+  std::vector<int> list_descriptors() const;
+
+  /// These four take effect at the next update_paths().
+  void set_peers(std::vector<wire::Ipv4Address> sorted_peers);
+  /// The VMs whose frames overlayd must see. The keys have slot 0.
+  void set_captured_vms(std::set<AddressKey> vms);
+  /// After a change of the devices, their filters or the classifier's slots.
+  void invalidate_devices() { needs_devices_ = true; }
+  /// At intervals, for the changes that Linux does not announce.
+  void request_poll() { needs_poll_ = true; }
+
+  /// Selects the slow path for everything if it cannot read the filters or routes.
+  void update_paths(std::span<const Link> links);
+
+  FastPathStatus get_status() const;
+  /// Since the classifier was installed. Throws std::runtime_error.
+  FastPathCounts get_counts() const;
+
+ private:
+  /// What the routes through a device depend on: its state, MTU, name and addresses.
+  using RouteState = std::tuple<bool, bool, uint32_t, std::string, std::vector<uint32_t>>;
+
+  void apply_changes(std::span<const Link> links);
+  /// Returns true if the receive modes may have changed.
+  bool read_devices(std::span<const Link> links);
+  void select_receive_modes();
+  void select_port_modes(std::span<const Link> links);
+  void select_slow_path(const std::string& reason);
+
+  Steering& steering_;
+  Netlink& netlink_;
+  Settings settings_;
+  std::shared_ptr<FastPathModes> modes_;
+  common::FileDescriptor count_map_;
+  FilterMonitor filters_;
+  Routes routes_;
+  NextHopTable next_hops_;
+  std::vector<wire::Ipv4Address> peers_;
+  std::set<AddressKey> captured_vms_;
+  std::map<int, SteeringDevice> devices_;
+  std::vector<Link> uplinks_;
+  std::map<int, RouteState> route_states_;
+  Selection<ReceiveMode> vxlan_receive_;
+  Selection<ReceiveMode> geneve_receive_;
+  /// By slot.
+  std::map<uint32_t, Selection<FastPathMode>> port_selections_;
+  /// Not empty while everything is on the slow path.
+  std::string host_obstacle_;
+  bool needs_devices_ = true;
+  bool needs_poll_ = true;
+  bool needs_peers_ = true;
+  bool needs_ports_ = true;
+};
+
+}  // namespace overlay::bridge

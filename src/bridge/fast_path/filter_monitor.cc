@@ -1,0 +1,100 @@
+#include "bridge/fast_path/filter_monitor.h"
+
+#include <algorithm>
+#include <fstream>
+#include <system_error>
+
+namespace overlay::bridge {
+namespace {
+
+/// The files exist while br_netfilter is loaded.
+bool has_bridge_netfilter() {
+  return std::ranges::any_of(std::array{"/proc/sys/net/bridge/bridge-nf-call-iptables",
+                                        "/proc/sys/net/bridge/bridge-nf-call-ip6tables"},
+                             [](const char* path) {
+                               int value = 0;
+                               return std::ifstream(path) >> value && value != 0;
+                             });
+}
+
+}  // namespace
+
+FilterMonitor::FilterMonitor() {
+  try {
+    ipsec_monitor_ = io::subscribe_netlink(NETLINK_XFRM, 1U << (XFRMNLGRP_POLICY - 1));
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::protocol_not_supported) {
+      throw;
+    }
+  }
+}
+
+std::vector<int> FilterMonitor::list_descriptors() const {
+  std::vector<int> descriptors = {nftables_monitor_.get_descriptor()};
+  if (ipsec_monitor_) {
+    descriptors.push_back(ipsec_monitor_.get());
+  }
+  return descriptors;
+}
+
+bool FilterMonitor::read_announced_changes() {
+  needs_nftables_ |= nftables_monitor_.consume_changes();
+  needs_ipsec_ |= ipsec_monitor_ && io::discard_notifications(ipsec_monitor_.get());
+  const bool has_changed = needs_nftables_ || needs_ipsec_;
+  if (needs_nftables_) {
+    nftables_chains_.clear();
+    io::firewall::append_nftables_chains(nftables_chains_);
+    merge_rulesets();
+  }
+  if (needs_ipsec_) {
+    filters_.ipsec = io::IpsecPolicies::read_from_kernel();
+  }
+  needs_nftables_ = needs_ipsec_ = false;
+  return has_changed;
+}
+
+bool FilterMonitor::poll_unannounced_changes() {
+  const bool had_bridge_netfilter =
+      std::exchange(filters_.has_bridge_netfilter, has_bridge_netfilter());
+  if (auto tables = io::firewall::LegacyTables::read_from_kernel(); tables != legacy_tables_) {
+    legacy_tables_ = std::move(tables);
+    merge_rulesets();
+    return true;
+  }
+  return had_bridge_netfilter != filters_.has_bridge_netfilter;
+}
+
+bool FilterMonitor::read_device_filters(Netlink& netlink, std::span<const int> ifindexes,
+                                        HookType hook_type) {
+  FilteredDevices devices;
+  const std::multimap<int, std::string> qdiscs = netlink.list_all_qdiscs();
+  for (const int ifindex : ifindexes) {
+    const auto has_qdisc = [&](std::string_view kind) {
+      const auto [begin, end] = qdiscs.equal_range(ifindex);
+      return std::any_of(begin, end, [&](const auto& qdisc) { return qdisc.second == kind; });
+    };
+    const auto count_filters = [&](bool includes_ingress) {
+      return std::ranges::count_if(
+          netlink.list_filter_handles(ifindex, includes_ingress),
+          [](uint32_t handle) { return handle != kIngressSite.filter_handle; });
+    };
+    const size_t own_program_count = hook_type == HookType::kTcx ? 1 : 0;
+    // An `ingress` qdisc lists its filters for both directions.
+    const auto egress_count = has_qdisc("clsact") ? count_filters(false) : 0;
+    if (egress_count != 0 || count_tcx_programs(ifindex, kEgressSite) > own_program_count) {
+      devices.egress_ifindexes.insert(ifindex);
+    }
+    if (((has_qdisc("clsact") || has_qdisc("ingress")) && count_filters(true) > egress_count) ||
+        count_tcx_programs(ifindex, kIngressSite) > own_program_count) {
+      devices.ingress_ifindexes.insert(ifindex);
+    }
+  }
+  return std::exchange(filters_.devices, devices) != devices;
+}
+
+void FilterMonitor::merge_rulesets() {
+  filters_.firewall = nftables_chains_;
+  legacy_tables_.append_chains(filters_.firewall);
+}
+
+}  // namespace overlay::bridge

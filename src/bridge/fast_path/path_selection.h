@@ -1,0 +1,58 @@
+// Selects the fastest path on which the host's filters still see what they saw with kernel VXLAN.
+// No I/O.
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "bridge/fast_path/eligibility_maps.h"
+#include "bridge/netlink.h"
+#include "io/firewall/ruleset.h"
+#include "io/ipsec_policies.h"
+
+namespace overlay::bridge {
+
+/// The devices with a tc filter or a tcx program other than the classifier.
+struct FilteredDevices {
+  std::set<int> ingress_ifindexes;
+  std::set<int> egress_ifindexes;
+
+  bool operator==(const FilteredDevices&) const = default;
+};
+
+struct HostFilters {
+  io::firewall::Ruleset firewall;
+  io::IpsecPolicies ipsec;
+  FilteredDevices devices;
+  /// br_netfilter passes the frames of all bridges to the IP firewall.
+  bool has_bridge_netfilter = false;
+};
+
+struct TunnelEndpoint {
+  wire::Ipv4Address address = 0;
+  uint16_t vxlan_port = 0;
+
+  bool operator==(const TunnelEndpoint&) const = default;
+};
+
+template <typename Mode>
+struct Selection {
+  Mode mode = {};
+  /// Why no faster mode is used. Empty for the fastest.
+  std::string reason;
+};
+
+/// Returns why the classifier may not send `flow` from any lane port to `device`, or nothing. Its
+/// packets skip the IP stack and the device's nftables chains, but not its tc filters and qdisc.
+std::optional<std::string> find_transmit_obstacle(const HostFilters& filters,
+                                                  const io::UdpFlow& flow, const Link& device);
+
+Selection<ReceiveMode> select_receive_mode(const HostFilters& filters, const TunnelEndpoint& host,
+                                           bool is_geneve, std::span<const Link> uplinks,
+                                           std::span<const wire::Ipv4Address> peers);
+
+/// `port` and the VXLAN device `tunnel` are ports of `bridge`.
+Selection<FastPathMode> select_port_mode(const HostFilters& filters, const Link& bridge,
+                                         const Link& tunnel, const Link& port);
+
+}  // namespace overlay::bridge

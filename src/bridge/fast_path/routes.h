@@ -1,0 +1,47 @@
+// The kernel's routes for tunnel packets. Every function throws std::runtime_error.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "bridge/fast_path/eligibility_maps.h"
+#include "io/ipsec_policies.h"
+#include "io/netlink.h"
+
+namespace overlay::bridge {
+
+class Routes {
+ public:
+  struct Prefix {
+    wire::Ipv4Address address = 0;
+    uint8_t length = 0;
+
+    bool contains(wire::Ipv4Address other) const {
+      return uint64_t{address ^ other} >> (32 - length) == 0;
+    }
+  };
+
+  Routes();
+
+  /// Returns what a socket's packets would take, with an `mtu` of 0. Returns nothing if there is no
+  /// unicast route, or one that adds a header.
+  std::optional<NextHop> find_next_hop(const io::UdpFlow& flow);
+  /// True if the route of `flow` has several next hops, and Linux selects one by the ports.
+  bool is_hashed_by_ports(const io::UdpFlow& flow);
+
+  /// Readable after a change of a route, a next hop object or a policy rule.
+  int get_descriptor() const { return nl_socket_get_fd(monitor_.get()); }
+  /// Returns the destinations whose routes may have changed since the last call. Linux does not
+  /// announce the routes that it removes with a device's address or link.
+  std::vector<Prefix> consume_changes();
+
+ private:
+  /// `flags` are RTM_F_* values. Does not call `read_route` if the destination is unreachable.
+  void query_route(const io::UdpFlow& flow, uint32_t flags,
+                   std::function<void(nlmsghdr*)> read_route);
+
+  io::NetlinkSocket socket_ = io::open_netlink_socket(NETLINK_ROUTE);
+  io::NetlinkSocket monitor_ = io::open_netlink_socket(NETLINK_ROUTE);
+};
+
+}  // namespace overlay::bridge

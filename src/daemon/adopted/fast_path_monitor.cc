@@ -1,0 +1,56 @@
+#include "daemon/adopted/fast_path_monitor.h"
+
+#include <absl/container/flat_hash_set.h>
+
+namespace overlay::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr protocol::Duration kPollInterval = 250ms;
+/// With a large table of iptables-legacy, the interval is this many times the duration of a poll.
+constexpr int kPollIntervalFactor = 20;
+
+std::vector<wire::Ipv4Address> list_peers(const TableSet& tables, wire::Ipv4Address own_address) {
+  absl::flat_hash_set<wire::Ipv4Address> addresses;
+  for (const auto& [key, vm] : tables.get_vms()) {
+    addresses.insert({vm.host_address(), vm.next_host_address()});
+  }
+  addresses.erase(0);
+  addresses.erase(own_address);
+  std::vector<wire::Ipv4Address> peers(addresses.begin(), addresses.end());
+  std::ranges::sort(peers);
+  return peers;
+}
+
+}  // namespace
+
+FastPathMonitor::FastPathMonitor(EventLoop& loop, bridge::Steering& steering,
+                                 bridge::Netlink& netlink, const std::vector<bridge::Link>& links,
+                                 const bridge::FastPath::Settings& settings)
+    : links_(links),
+      fast_path_(steering, netlink, settings),
+      poll_timer_(loop, [this] { poll_kernel(); }) {
+  for (const int descriptor : fast_path_.list_descriptors()) {
+    watches_.push_back(
+        loop.watch_descriptor(descriptor, [this] { fast_path_.update_paths(links_); }));
+  }
+  poll_timer_.start(kPollInterval);
+}
+
+void FastPathMonitor::follow_tables(const TableSet& tables) {
+  if (std::exchange(revision_, tables.get_revision()) != tables.get_revision()) {
+    fast_path_.set_peers(list_peers(tables, fast_path_.get_settings().host.address));
+  }
+  fast_path_.update_paths(links_);
+}
+
+void FastPathMonitor::poll_kernel() {
+  const protocol::Time start_time = get_monotonic_time();
+  fast_path_.request_poll();
+  fast_path_.update_paths(links_);
+  poll_timer_.start(std::clamp<protocol::Duration>(
+      (get_monotonic_time() - start_time) * kPollIntervalFactor, kPollInterval, 1s));
+}
+
+}  // namespace overlay::daemon

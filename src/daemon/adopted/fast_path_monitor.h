@@ -1,0 +1,33 @@
+// Runs bridge::FastPath on the control thread, after every change of the firewall, the IPsec
+// policies or the routes, and at intervals.
+#pragma once
+
+#include "bridge/fast_path/fast_path.h"
+#include "daemon/event_loop.h"
+#include "daemon/membership/table_set.h"
+
+namespace overlay::daemon {
+
+class FastPathMonitor {
+ public:
+  /// The caller keeps `links` current. Throws std::runtime_error.
+  FastPathMonitor(EventLoop& loop, bridge::Steering& steering, bridge::Netlink& netlink,
+                  const std::vector<bridge::Link>& links,
+                  const bridge::FastPath::Settings& settings);
+
+  bridge::FastPath& get_fast_path() { return fast_path_; }
+  const bridge::FastPath& get_fast_path() const { return fast_path_; }
+  /// Takes the peers from `tables`, and updates the paths.
+  void follow_tables(const TableSet& tables);
+
+ private:
+  void poll_kernel();
+
+  const std::vector<bridge::Link>& links_;
+  bridge::FastPath fast_path_;
+  std::optional<uint64_t> revision_;
+  std::vector<io::Poller::Watch> watches_;
+  EventLoop::Timer poll_timer_;
+};
+
+}  // namespace overlay::daemon
