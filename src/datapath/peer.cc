@@ -79,6 +79,10 @@ void Peer::configure(const schema::Host& host) {
 }
 
 void Peer::configure_session() {
+  if (get_offloaded_lanes() != 0) {
+    revoke_offloaded_lanes();
+    schedule_now();
+  }
   session_.configure(
       inbound_.is_exempt() ? protocol::make_exempt_policy(context_.policy) : context_.policy,
       is_unmanaged_ && unleased_barrier_.is_open(), context_.now);
@@ -142,6 +146,10 @@ void Peer::schedule_now() {
 }
 
 void Peer::on_timer(Time deadline) {
+  if (deadline == offload_poll_at_) {
+    offload_poll_at_ = kNever;
+    schedule_now();
+  }
   if (deadline == path_check_at_) {
     run_path_check();
   }
@@ -153,18 +161,26 @@ void Peer::on_timer(Time deadline) {
 }
 
 void Peer::on_batch_sent() {
-  const Time now = context_.now;
-  for (; unstamped_lanes_ != 0; unstamped_lanes_ &= unstamped_lanes_ - 1) {
-    const int lane = std::countr_zero(unstamped_lanes_);
-    const wire::Format format = protocol::get_format(admissions_[lane].path);
-    lanes_.on_sent(lane, now);
-    session_.on_sent(format, now);
-    // No stage waits for the frames to an exempt host.
-    context_.last_sent[format] = inbound_.is_exempt() ? context_.last_sent[format] : now;
+  protocol::visit_lanes(std::exchange(unstamped_lanes_, 0), [&](uint8_t lane) {
+    on_lane_sent(lane, protocol::get_format(admissions_[lane].path), context_.now);
+  });
+  if (context_.send_offload != nullptr && offload_poll_at_ == kNever &&
+      (session_.is_unleased() || supports_path_counts_)) {
+    offload_poll_at_ = context_.now;
+    schedule_.timers.emplace(offload_poll_at_, address_);
   }
-  if (session_.is_unleased()) {
-    context_.last_unleased = inbound_.is_exempt() ? context_.last_unleased : now;
-  } else if (path_check_at_ == kNever) {
+}
+
+void Peer::on_lane_sent(uint8_t lane, wire::Format format, Time sent_at) {
+  lanes_.on_sent(lane, sent_at);
+  session_.on_sent(format, sent_at);
+  // No stage waits for the frames to an exempt host.
+  if (!inbound_.is_exempt()) {
+    protocol::advance_time(context_.last_sent[format], sent_at);
+    protocol::advance_time(context_.last_unleased,
+                           session_.is_unleased() ? sent_at : protocol::kDistantPast);
+  }
+  if (!session_.is_unleased() && path_check_at_ == kNever) {
     schedule_path_check();
   }
 }
@@ -184,6 +200,7 @@ void Peer::schedule_path_check() {
 }
 
 void Peer::run_path_check() {
+  collect_offloaded_frames();
   path_check_at_ = kNever;
   const wire::Format format = session_.get_target();
   const Time last_sent = session_.get_last_sent();
@@ -340,6 +357,7 @@ void Peer::on_stage_notice(const wire::ControlMessage& notice) {
 }
 
 void Peer::on_reply(const wire::ControlMessage& reply) {
+  collect_offloaded_frames();
   const Time now = context_.now;
   session_.get_round_trip().detect_local_pause(timer_deadline_, now);
   const auto status = protocol::parse_payload<paths::Status>(reply);
@@ -372,6 +390,7 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   notice_count_ = 0;
   session_.on_owner_report(reply.is_unmanaged);
   supports_loss_repair_ = wire::has_capability(reply.capabilities, wire::Capability::kLossRepair);
+  supports_path_counts_ = wire::has_capability(reply.capabilities, wire::Capability::kPathCounts);
   if (!supports_loss_repair_) {
     repair_sender_.reset();
   }
@@ -453,7 +472,8 @@ protocol::LaneDemand Peer::get_lane_demand() const {
           .is_moving = context_.now - flush_polled_at_ < protocol::kMaxFlushRetryInterval,
           .may_hold = !backlog_.is_nearly_full(),
           .may_pause = may_pause_,
-          .full_window_paths = resend_log_.get_full_window_paths()};
+          .full_window_paths = resend_log_.get_full_window_paths(),
+          .offloaded_lanes = get_offloaded_lanes()};
 }
 
 void Peer::select_paths() {
@@ -479,9 +499,14 @@ void Peer::select_paths() {
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
     admissions_[lane].path = lanes_.get_lane(lane).get_path();
   }
+  if (changes.revocable_lanes != 0) {
+    revoke_offloaded_lanes(changes.revocable_lanes);
+    select_paths();
+  }
 }
 
 void Peer::run_protocol() {
+  collect_offloaded_frames();
   is_ready_ = false;
   if (context_.now - flush_polled_at_ > kMaxHoldTime) {
     flush_time_ = protocol::kDistantPast;
@@ -493,7 +518,12 @@ void Peer::run_protocol() {
   if (session_.is_unleased() && !inbound_.is_exempt()) {
     context_.record_unleased_sending();
   }
-  if (unleased_barrier_.poll_probe(session_.is_unleased() && has_held_frames(), context_.now)) {
+  const bool has_offloaded_traffic = get_offloaded_lanes() != 0 && has_recent_traffic();
+  if (session_.is_unleased() && has_offloaded_traffic) {
+    session_.on_lease_used(wire::kOldFormat, context_.now);
+  }
+  if (unleased_barrier_.poll_probe(
+          session_.is_unleased() && (has_held_frames() || has_offloaded_traffic), context_.now)) {
     send_unleased_probe();
   }
   const bool is_waiting = has_held_frames() || needs_route_search();
@@ -511,7 +541,12 @@ void Peer::run_protocol() {
     transmitter_.flush();
   }
 
-  // Requests are stamped later than every frame before them.
+  // Requests are stamped later than every frame before them, and follow a closed lane's last one.
+  protocol::LaneSet closed_lanes = 0;
+  protocol::visit_lanes(get_offloaded_lanes(), [&](uint8_t lane) {
+    closed_lanes |= lanes_.can_send(lane, session_, context_.now) ? 0 : 1U << lane;
+  });
+  revoke_offloaded_lanes(closed_lanes);
   context_.update_time();
   const Time now = context_.now;
   Time deadline = std::min({send_requests(), repair_deadline, unleased_barrier_.get_deadline(),
@@ -585,9 +620,16 @@ void Peer::update_admissions() {
                          lanes_.can_send(lane, session_, context_.now);
     admissions_[lane].max_outer_size = is_open ? get_admitted_size(lane) : 0;
   }
+  update_grants();
+}
+
+void Peer::close_lane(uint8_t lane) {
+  admissions_[lane].max_outer_size = 0;
+  revoke_offloaded_lanes(1U << lane);
 }
 
 protocol::LaneSet Peer::get_flushed_lanes(Flush& flush) {
+  collect_offloaded_frames();
   flush_polled_at_ = context_.now;
   protocol::LaneSet holding_lanes = 0;
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
@@ -636,7 +678,9 @@ void Peer::request_flush(wire::FormatSet formats, Time time) {
 bool Peer::release_format(wire::Format format, Time time) {
   flush_polled_at_ = context_.now;
   transmitter_.flush();
+  collect_offloaded_frames();
   if (session_.revoke_grants(format, time)) {
+    revoke_offloaded_lanes();
     renewal_times_[format] = protocol::kDistantPast;
     schedule_now();
   }

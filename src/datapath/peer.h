@@ -8,6 +8,7 @@
 #include "datapath/transport/backlog.h"
 #include "datapath/transport/inbound_snapshots.h"
 #include "datapath/transport/large_frames.h"
+#include "datapath/transport/offloaded_lanes.h"
 #include "datapath/transport/repair_sender.h"
 #include "datapath/transport/resend_log.h"
 #include "protocol/adopted/unleased_barrier.h"
@@ -154,6 +155,12 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void on_repair_request(paths::Retransmission request);
 
   void on_batch_sent();
+  /// For SendOffload::collect_packets(). It may schedule run_protocol().
+  void on_offloaded_packet(const OffloadedPacket& packet);
+  /// Takes the lanes back from the classifier, until the next run_protocol().
+  void revoke_offloaded_lanes(protocol::LaneSet lanes = protocol::kAllLanes);
+  /// Call before Context::send_offload changes.
+  void release_send_offload();
   void on_agent_message(const wire::ControlMessage& message);
   /// Takes a lease, marker, fence or receipt reply to this worker, or a stage notice.
   void on_reply(const wire::ControlMessage& reply);
@@ -268,6 +275,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
       uint8_t lane, const std::shared_ptr<const Encapsulation>& encapsulation,
       const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn) {
     const protocol::PathId path = admissions_[lane].path;
+    if (get_offloaded_lanes() != 0 && !session_.is_unleased()) [[unlikely]] {
+      // The records of the flow's earlier frames must precede that of this one.
+      context_.send_offload->collect_packets();
+    }
     const wire::MutableBytes sent_header =
         transmitter_.add_frame(address_, protocol::get_port_index(path), protocol::get_format(path),
                                header, frame, ecn, session_.is_unleased());
@@ -297,6 +308,20 @@ class alignas(64) Peer final : private protocol::RequestSink {
                     const std::shared_ptr<const Encapsulation>& encapsulation,
                     wire::MutableBytes header, const ValidatedFrame& frame);
   void create_repair_sender();
+
+  protocol::LaneSet get_offloaded_lanes() const {
+    return offloaded_lanes_ != nullptr ? offloaded_lanes_->get_granted_lanes() : 0;
+  }
+  /// True if the peer's frames are recent enough for a classifier to keep its lanes.
+  bool has_recent_traffic() const;
+  /// Gives the classifier the lanes that `admissions_` has open, and revokes the others.
+  void update_grants();
+  /// Call before a decision that depends on the frames that have been sent.
+  void collect_offloaded_frames();
+  void on_offloaded_frames(uint8_t lane, uint32_t frame_count, protocol::Time sent_at);
+  void on_lane_sent(uint8_t lane, wire::Format format, protocol::Time sent_at);
+  /// No further frame of `lane` is sent without run_protocol().
+  void close_lane(uint8_t lane);
 
   void send_request(const wire::ControlMessage& request) override;
   void schedule_now();
@@ -373,8 +398,11 @@ class alignas(64) Peer final : private protocol::RequestSink {
   alignas(64) std::array<Admission, wire::kLaneCount> admissions_;
   /// Null until a network with `loss_repair` has sent the peer a frame.
   std::unique_ptr<RepairSender> repair_sender_;
+  /// Null until a classifier has been granted a lane.
+  std::unique_ptr<OffloadedLanes> offloaded_lanes_;
   /// By the peer's latest lease reply.
   bool supports_loss_repair_ = false;
+  bool supports_path_counts_ = false;
   bool may_be_unmanaged_ = false;
   protocol::InboundPeer inbound_;
 
@@ -395,6 +423,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   const Tables& tables_;
   PeerSchedule& schedule_;
   protocol::Time kernel_frames_end_ = protocol::kDistantPast;
+  protocol::Time offload_poll_at_ = protocol::kNever;
   protocol::Time last_held_at_ = protocol::kDistantPast;
   protocol::Time pause_abandoned_at_ = protocol::kDistantPast;
   /// Frames sent up to this time must be proven delivered, in `flushed_formats_`.

@@ -92,7 +92,7 @@ void Peer::hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_i
       backlog_.is_nearly_full() &&
       (may_pause_ || lanes_.get_lane(lane).get_phase() == protocol::Lane::Phase::kHolding ||
        lanes_.get_lane_path(lane).is_fence_postponed(context_.now));
-  admissions_[lane].max_outer_size = 0;
+  close_lane(lane);
   if (backlog_.add_frame(lane, frame, flow_hash) || must_resume) {
     schedule_now();
   }
@@ -355,7 +355,7 @@ void Peer::resend_frames(const paths::LastFrame& last_frame, Time last_delivery,
   }
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
     if (!lost_frames[lane].empty()) {
-      admissions_[lane].max_outer_size = 0;
+      close_lane(lane);
       backlog_.add_lost_frames(lane, lost_frames[lane]);
       schedule_now();
     }

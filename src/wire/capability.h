@@ -24,6 +24,8 @@ enum class Capability : uint8_t {
   // Bits 20 and 21 would make release 0.4.0 write numbers into reserved header bits.
   /// Reads the option of wire/sequence_number.h, and requests missing frames.
   kLossRepair = 22,
+  /// Reports each path by a count and its last frame's headers, and reads such reports.
+  kPathCounts = 23,
 };
 
 using CapabilitySet = uint32_t;

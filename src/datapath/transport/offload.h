@@ -33,7 +33,7 @@ struct OffloadedPacket {
   /// The lane's sent count before this packet.
   uint32_t number = 0;
   protocol::Time sent_at;
-  /// Packets from different CPUs may have left in another order than that of their times.
+  /// Unused.
   uint16_t cpu = 0;
   uint32_t vni = 0;
   /// The size of the whole inner frame, before segmentation.
@@ -72,6 +72,7 @@ struct OffloadedDeliveries {
   /// changed during the read, or that there is none.
   protocol::Time last_delivered_at = protocol::kDistantPast;
   uint32_t last_frame_size = 0;
+  uint32_t last_segment_count = 1;
   std::array<uint8_t, kRecordedHeadersSize> last_headers = {};
 };
 

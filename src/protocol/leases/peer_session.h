@@ -64,7 +64,7 @@ class PeerSession {
     __builtin_prefetch(&leases_);
     __builtin_prefetch(&is_unleased_);
   }
-  void on_sent(wire::Format format, Time now) { leases_[format].last_sent = now; }
+  void on_sent(wire::Format format, Time now) { advance_time(leases_[format].last_sent, now); }
 
   /// Renews the lease if it is due.
   void on_lease_used(wire::Format format, Time now);

@@ -37,7 +37,7 @@ class Lane {
 
   void prefetch_for_sent() const { __builtin_prefetch(this); }
   void on_sent(Time now) {
-    last_sent_ = now;
+    advance_time(last_sent_, now);
     has_sent_ = true;
   }
   /// An earlier process may have sent on `path` until `time`.

@@ -323,6 +323,9 @@ void LaneTable::advance_lane(size_t index, const PeerSession& session, const Lan
   const bool is_next_vetted = is_validated(index, next, session);
   if (can_stay && !(is_next_ready && is_next_vetted)) {
     lane.cancel_switch();
+  } else if (is_drained(lane, session) && is_next_vetted &&
+             has_lane(demand.offloaded_lanes, index)) {
+    changes.revocable_lanes |= 1U << index;
   } else if (is_drained(lane, session) && is_next_vetted) {
     (get_format(next) != get_format(current) ? changes.format_change_count
                                              : changes.port_change_count) += lane.is_active(now);

@@ -12,7 +12,15 @@ namespace overlay::protocol {
 /// A bit mask of lanes.
 using LaneSet = uint16_t;
 static_assert(wire::kLaneCount == 16);
+inline constexpr LaneSet kAllLanes = UINT16_MAX;
 constexpr bool has_lane(LaneSet lanes, size_t lane) { return (lanes >> lane & 1U) != 0; }
+
+template <typename Visitor>
+void visit_lanes(LaneSet lanes, Visitor visit) {
+  for (; lanes != 0; lanes &= lanes - 1) {
+    visit(static_cast<uint8_t>(std::countr_zero(lanes)));
+  }
+}
 
 /// Above the scheduling delays of a busy receiver.
 inline constexpr Duration kFullWindowTimeout = std::chrono::milliseconds(20);
@@ -41,6 +49,8 @@ struct LaneDemand {
   /// Paths with nearly as many unacknowledged frames as their receiver can request. Their lanes
   /// pause once a reply is overdue, but not before kFullWindowTimeout.
   PathSet full_window_paths = 0;
+  /// Lanes on which a classifier may send at any moment.
+  LaneSet offloaded_lanes = 0;
 };
 
 /// Maps one worker's lanes toward a peer to paths. Every change of path is the same three steps:
@@ -69,6 +79,8 @@ class LaneTable {
     wire::FormatSet used_formats = 0;
     /// Lanes that hold their frames until their path is drained or fenced.
     LaneSet switching_lanes = 0;
+    /// Offloaded lanes that may switch once they are revoked and their last frames are known.
+    LaneSet revocable_lanes = 0;
   };
 
   LaneTable(LaneRecord& record, wire::Ipv4Address peer);
