@@ -379,11 +379,15 @@ class Adoption {
 
 }  // namespace
 
-common::FileDescriptor acquire_host_lock() {
+common::FileDescriptor acquire_host_lock(bool is_blocking) {
   // Every process of a network namespace opens the same inode, whatever its runtime directory.
   auto lock = common::check_descriptor(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC),
                                        "open the network namespace");
-  common::check_system_call(flock(lock.get(), LOCK_EX), "lock the network namespace");
+  const int result = flock(lock.get(), is_blocking ? LOCK_EX : LOCK_EX | LOCK_NB);
+  if (result < 0 && errno == EWOULDBLOCK) {
+    return {};
+  }
+  common::check_system_call(result, "lock the network namespace");
   return lock;
 }
 

@@ -35,7 +35,8 @@ struct AdoptionOptions {
 };
 
 /// Excludes the other commands of this network namespace while the descriptor is open.
-common::FileDescriptor acquire_host_lock();
+/// Without `is_blocking`, the result is empty if another process has the lock.
+common::FileDescriptor acquire_host_lock(bool is_blocking = true);
 
 /// True if the classifier gives the traffic to overlayd.
 bool is_daemon_owner();
