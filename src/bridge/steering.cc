@@ -13,6 +13,7 @@
 
 #include "bridge/bpf_object.h"
 #include "bridge/vxlan_network.h"
+#include "datapath/adopted/transmit_tables.h"
 #include "io/bridge_port_filter.h"
 #include "wire/udp_port.h"
 
@@ -78,6 +79,8 @@ void Steering::map_receiver_sets() {
     receiver_sets_ = std::static_pointer_cast<ReceiverSets>(
         map_array(egress_program_.get(), "receiver_map", sizeof(ReceiverSets)));
     guest_drops_ = std::make_shared<GuestDropMap>(egress_program_.get(), "guest_drop_map");
+    transmit_tables_ = std::static_pointer_cast<datapath::TransmitTables>(
+        map_array(egress_program_.get(), "transmit_map", sizeof(datapath::TransmitTables)));
     learned_slots_.emplace(ingress_program_.get(), "learned_map");
     unlisted_addresses_ =
         std::make_shared<UnlistedAddresses>(egress_program_.get(), "unlisted_map");

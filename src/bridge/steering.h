@@ -11,6 +11,10 @@
 #include "bridge/steering_maps.h"
 #include "bridge/tc_hook.h"
 
+namespace overlay::datapath {
+struct TransmitTables;
+}  // namespace overlay::datapath
+
 namespace overlay::bridge {
 
 /// This device exists while the classifier is installed.
@@ -71,6 +75,10 @@ class Steering {
   }
   /// Null like get_receiver_sets().
   const std::shared_ptr<GuestDropMap>& get_guest_drops() const { return guest_drops_; }
+  /// Null like get_receiver_sets().
+  const std::shared_ptr<datapath::TransmitTables>& get_transmit_tables() const {
+    return transmit_tables_;
+  }
   /// Returns the port that has last sent from `mac` while it was unattached, or 0, and forgets it.
   int take_early_sender(uint32_t vni, uint64_t mac);
   std::shared_ptr<PortHold> map_port_hold() const;
@@ -100,6 +108,7 @@ class Steering {
   std::shared_ptr<ReceiverSets> receiver_sets_;
   std::shared_ptr<UnlistedAddresses> unlisted_addresses_;
   std::shared_ptr<GuestDropMap> guest_drops_;
+  std::shared_ptr<datapath::TransmitTables> transmit_tables_;
   std::optional<HashMap<AddressKey, uint32_t>> learned_slots_;
   HashMap<int, SteeringDevice> devices_;
   HashMap<AddressKey, uint32_t> addresses_;

@@ -9,6 +9,7 @@
 
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
+#include "datapath/adopted/transmit_tables.h"
 #include "datapath/transport/crash_log.h"
 #include "datapath/transport/inbound_snapshots.h"
 #include "io/mapping.h"
@@ -206,14 +207,44 @@ void DataPlane::import_port(const schema::Vm& vm, const TableSet& tables,
   }
 }
 
+void DataPlane::set_transmit_tables(const std::shared_ptr<datapath::TransmitTables>& tables) {
+  if (tables == transmit_tables_) {
+    return;
+  }
+  withdraw_transmit_tables();
+  transmit_tables_ = tables;
+  if (is_forwarding_) {
+    share_transmit_tables();
+  }
+}
+
+void DataPlane::withdraw_transmit_tables() {
+  if (std::exchange(are_transmit_tables_shared_, false)) {
+    run_on_workers([](Worker& worker) { worker.get_engine().set_transmit_tables(nullptr); });
+  }
+}
+
+void DataPlane::share_transmit_tables() {
+  if (transmit_tables_ != nullptr && !std::exchange(are_transmit_tables_shared_, true)) {
+    datapath::reset_transmit_tables(*transmit_tables_, generate_incarnation());
+    run_on_workers(
+        [this](Worker& worker) { worker.get_engine().set_transmit_tables(transmit_tables_); });
+  }
+}
+
 void DataPlane::start_forwarding(const WorkerFunction& on_started) {
+  is_forwarding_ = true;
+  share_transmit_tables();
   run_on_workers([&](Worker& worker) {
     worker.start_forwarding();
     on_started(worker);
   });
 }
 
-void DataPlane::stop_forwarding() { pause_forwarding(&Worker::stop_forwarding); }
+void DataPlane::stop_forwarding() {
+  is_forwarding_ = false;
+  pause_forwarding(&Worker::stop_forwarding);
+}
 
 void DataPlane::pause_forwarding(const WorkerFunction& on_paused) {
   std::barrier barrier(static_cast<ptrdiff_t>(workers_.size()));

@@ -68,6 +68,13 @@ class DataPlane {
   void import_port(const schema::Vm& vm, const TableSet& tables, io::ExportedDevice exported,
                    uint32_t worker_index);
 
+  /// Lets the classifier with `tables`, which may be null, send the frames of adopted ports. The
+  /// previous process's lanes in them stay open until the workers forward.
+  void set_transmit_tables(const std::shared_ptr<datapath::TransmitTables>& tables);
+  /// Ends the classifier's sending until the next start_forwarding(). stop_forwarding() alone lets
+  /// it continue until the leases end.
+  void withdraw_transmit_tables();
+
   /// `on_started` runs on each worker before its first poll.
   void start_forwarding(const WorkerFunction& on_started = [](Worker&) {});
   void stop_forwarding();
@@ -84,11 +91,16 @@ class DataPlane {
 
  private:
   void attach_port(Worker& worker, datapath::VmKey vm) const;
+  void share_transmit_tables();
 
   PortTable ports_;
   std::shared_ptr<datapath::SharedState> shared_state_;
   Worker::Group workers_;
   std::string device_error_;
+  std::shared_ptr<datapath::TransmitTables> transmit_tables_;
+  /// The workers have `transmit_tables_`.
+  bool are_transmit_tables_shared_ = false;
+  bool is_forwarding_ = false;
 };
 
 }  // namespace overlay::daemon

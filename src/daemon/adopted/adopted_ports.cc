@@ -145,6 +145,7 @@ void AdoptedPorts::set_uplink(const io::Uplink& uplink) {
       open_classifier();
     }
     update_redirect();
+    share_transmit_tables();
   } catch (const std::runtime_error&) {
     // The pending or periodic update_ports() fails in the same way, and reports it.
     needs_links_ = true;
@@ -521,7 +522,15 @@ std::optional<bridge::FastPathStatus> AdoptedPorts::get_fast_path_status() const
   return classifier_->fast_path->get_fast_path().get_status();
 }
 
+void AdoptedPorts::share_transmit_tables() {
+  if (host_.data_plane) {
+    host_.data_plane->set_transmit_tables(classifier_ ? classifier_->steering.get_transmit_tables()
+                                                      : nullptr);
+  }
+}
+
 void AdoptedPorts::publish_slots() {
+  share_transmit_tables();
   if (host_.data_plane) {
     host_.data_plane->get_ports().get_guests().load_slots(
         classifier_ ? &classifier_->steering : nullptr,

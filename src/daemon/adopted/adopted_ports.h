@@ -100,6 +100,7 @@ class AdoptedPorts {
   void bind_ports(Classifier& classifier, std::span<const bridge::FdbEntry> fdb_entries);
   void update_fast_path(Classifier& classifier);
   bridge::AdoptedNetworks collect_networks() const;
+  void share_transmit_tables();
   void publish_slots();
   void set_problems(std::vector<std::string> problems);
   void handle_timer();

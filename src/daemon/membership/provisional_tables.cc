@@ -40,6 +40,7 @@ void ProvisionalTables::start_watch(
 
 void ProvisionalTables::suspend_forwarding(DataPlane& data_plane) {
   is_forwarding_suspended_ = true;
+  data_plane.withdraw_transmit_tables();
   data_plane.stop_forwarding();
 }
 

@@ -64,6 +64,9 @@ class UdpUplink final : public Uplink {
   size_t receive(std::span<datapath::InboundPacket> packets) override;
   void release() override;
   size_t send(std::span<const datapath::OutboundPacket> packets) override;
+  bool has_queued_packets(wire::Ipv4Address destination) const override {
+    return neighbor_hold_.has_packets(destination);
+  }
   std::span<const datapath::UplinkError> receive_errors() override { return errors_.take_errors(); }
   uint64_t mark_backlog() override;
   bool is_backlog_read(uint64_t token) const override;
