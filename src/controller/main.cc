@@ -17,9 +17,8 @@
 namespace overlay::controller {
 namespace {
 
-/// Holds the largest inventory that the limits permit.
 /// Holds an inventory that reaches every limit of inventory/validation.h.
-constexpr int kMaxRequestSize = 320 << 20;
+constexpr int kMaxRequestSize = 1024 << 20;
 
 std::shared_ptr<grpc::ChannelCredentials> load_etcd_credentials(const Options& options) {
   if (!options.etcd_ca_file.empty()) {

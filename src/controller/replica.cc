@@ -89,9 +89,8 @@ void Replica::run(const std::stop_token& stop_token, const std::function<void()>
   std::exception_ptr fatal_error;
   while (!stop_token.stop_requested() && !fatal_error) {
     std::unique_lock lock(inbox_mutex_);
-    const bool has_unsent_updates =
-        (!dirty_keys_.is_empty() || sessions_.has_unsent_updates()) && state_.lost_revision == 0;
-    is_inbox_signalled_.wait_for(lock, stop_token, has_unsent_updates ? 0ms : kTickInterval,
+    is_inbox_signalled_.wait_for(lock, stop_token,
+                                 sessions_.has_unsent_updates() ? 0ms : kTickInterval,
                                  [&] { return inbox_.is_signalled; });
     inbox = std::exchange(inbox_, {});
     lock.unlock();
@@ -153,18 +152,18 @@ void Replica::process_inbox(Inbox& inbox) {
   const bool has_new_confirmation = sessions_.collect_reports(state_, inbox.reporting_hosts);
   admit_candidates(inbox.candidates);
   inbox.candidates.clear();
-  sessions_.add_table_queries(inbox.table_queries);
+  sessions_.add_table_queries(state_, inbox.table_queries);
   update_rejoin_wait();
   for (std::promise<void>& read : std::exchange(inbox.reads, {})) {
     read.set_value();
   }
   if (!inbox.changes.empty()) {
     // Earlier changes need not wait for this commit.
-    sessions_.send_updates(state_, dirty_keys_);
+    sessions_.send_updates(state_);
     sessions_.publish_presence(ephemeral_store_);
     commit_changes(inbox.changes, reads_log);
   }
-  sessions_.send_updates(state_, dirty_keys_);
+  sessions_.send_updates(state_);
 
   const bool is_tick = run_periodic_work(Clock::now());
   follow_ports(is_tick);
@@ -191,7 +190,7 @@ void Replica::process_inbox(Inbox& inbox) {
       }
       inventory_driver_.decide(decision, {sessions_, directory_, health_, Clock::now()});
     });
-    sessions_.send_updates(state_, dirty_keys_);
+    sessions_.send_updates(state_);
   }
   if (std::exchange(is_path_gate_stale_, false) || is_tick) {
     path_gate_.update_check(state_, Clock::now());
@@ -246,7 +245,7 @@ void Replica::admit_candidates(const HostSessions::Streams& candidates) {
       statuses[index] = {grpc::UNAVAILABLE, "the controller waits for the hosts to rejoin"};
     }
     if (statuses[index].ok()) {
-      sessions_.admit(candidates[index], etcd_revision_);
+      sessions_.admit(state_, candidates[index], etcd_revision_);
       continue;
     }
     const bool is_build_refused = statuses[index].error_code() == grpc::FAILED_PRECONDITION;
@@ -324,15 +323,13 @@ bool Replica::read_log() {
     if (update.is_reset) {
       sessions_.close_all({grpc::UNAVAILABLE, "the controller reloaded the store"});
       state_ = FleetState();
+      sessions_.on_state_reset(state_);
       log_size_since_checkpoint_ = 0;
       compactable_revision_ = 0;
       inventory_driver_ = {};
     }
     for (const schema::StateChange& change : update.changes) {
       apply_change(change, update.position);
-    }
-    if (update.is_reset) {
-      dirty_keys_ = {};
     }
   }
   if (is_first_load) {
@@ -368,11 +365,12 @@ void Replica::reread_log() {
 }
 
 void Replica::apply_change(const schema::StateChange& change, store::LogPosition position) {
-  state_.apply_change(change, dirty_keys_);
+  inventory::DirtyKeys dirty_keys;
+  state_.apply_change(change, dirty_keys);
+  sessions_.on_state_changed(state_, change, dirty_keys);
   if (change.has_fleet() || !change.hosts().empty() || !change.removed_hosts().empty() ||
       !change.processes().empty()) {
     may_advance_rollout_ = is_path_gate_stale_ = true;
-    sessions_.on_hosts_changed();
   }
   if (std::ranges::any_of(change.requests(), &schema::RequestRecord::confirms_store)) {
     rejoin_wait_.end_wait("an operator has confirmed it");
@@ -431,7 +429,7 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
     }
     // The time from the read to the next attempt is the window for another conflict.
     if (attempt % kAttemptCountPerUpdate == kAttemptCountPerUpdate - 1) {
-      sessions_.send_updates(state_, dirty_keys_);
+      sessions_.send_updates(state_);
     }
     reread_log();
   }

@@ -137,7 +137,6 @@ class Replica : public HostStreamListener {
   std::atomic<bool> was_store_empty_ = false;
 
   // Used by the decision thread only.
-  inventory::DirtyKeys dirty_keys_;
   /// The rollout has changed since a tick last found that it can take no further step.
   bool may_advance_rollout_ = true;
   /// A host that has not rejoined may yet reveal that the rollout is that of a backup.
@@ -167,7 +166,7 @@ class Replica : public HostStreamListener {
   std::future<void> maintenance_;
 
   HostDirectory directory_;
-  HostSessions sessions_{directory_};
+  HostSessions sessions_{state_, directory_};
   CommandBroker broker_;
   // Last, because their threads use the other members.
   store::EphemeralStore ephemeral_store_;

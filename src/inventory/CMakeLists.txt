@@ -1,5 +1,5 @@
 add_library(overlay_inventory STATIC
-  edit.cc inventory.cc inventory_file.cc mtu.cc table_encoder.cc validation.cc vxlan_port.cc)
+  change_journal.cc edit.cc inventory.cc inventory_file.cc mtu.cc table_encoder.cc validation.cc vxlan_port.cc)
 target_link_libraries(overlay_inventory PUBLIC
   overlay_common overlay_protocol overlay_control_schema overlay_operator_api absl::flat_hash_map absl::flat_hash_set)
 

@@ -240,6 +240,7 @@ void Inventory::insert_vm(const schema::Vm& vm, DirtyKeys& dirty_keys) {
   }
   for (const uint32_t address : get_member_hosts(stored)) {
     ++network.port_counts[address];
+    dirty_keys.port_hosts.insert(address);
     network.all_time_members.insert(address);
     hosts_by_address_.at(address)->vnis.insert(vm.vni());
   }
@@ -276,6 +277,7 @@ void Inventory::erase_vm(const std::string& name, DirtyKeys& dirty_keys) {
   awaiting_vms_.erase(name);
   for (const uint32_t address : get_member_hosts(vm)) {
     HostEntry& host = *hosts_by_address_.at(address);
+    dirty_keys.port_hosts.insert(address);
     if (--network.port_counts[address] == 0) {
       network.port_counts.erase(address);
       host.vnis.erase(vm.vni());

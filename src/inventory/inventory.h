@@ -60,6 +60,8 @@ struct DirtyKeys {
   AddressSet hosts;
   /// The hosts whose tables changed. Incomplete if `hosts` has any.
   AddressSet affected_hosts;
+  /// The hosts of the VMs that were written or removed.
+  AddressSet port_hosts;
 
   bool is_empty() const { return networks.empty() && hosts.empty(); }
 };

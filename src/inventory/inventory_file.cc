@@ -18,7 +18,7 @@ using common::TomlReader;
 
 constexpr uint32_t kFileVersion = 1;
 /// No export is longer, with at most this many bytes for each entry, address and rule.
-constexpr size_t kMaxFileSize = size_t{768} << 20;
+constexpr size_t kMaxFileSize = size_t{1536} << 20;
 static_assert(kMaxHostCount * 300 + kMaxNetworkCount * 200 + kMaxVmCount * 800 +
                   kMaxTotalExtraMacCount * 21 + kMaxTotalRuleCount * 80 <=
               kMaxFileSize);

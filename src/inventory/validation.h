@@ -10,8 +10,8 @@
 namespace overlay::inventory {
 
 inline constexpr size_t kMaxHostCount = 10'000;
-inline constexpr size_t kMaxNetworkCount = 250'000;
-inline constexpr size_t kMaxVmCount = 250'000;
+inline constexpr size_t kMaxNetworkCount = 500'000;
+inline constexpr size_t kMaxVmCount = 1'000'000;
 inline constexpr size_t kMaxRuleCount = 256;
 /// Over the whole inventory, so that `apply` can read every export.
 inline constexpr size_t kMaxTotalRuleCount = 4'000'000;

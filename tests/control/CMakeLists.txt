@@ -1,6 +1,7 @@
 overlay_add_test(control_test
   SOURCES inventory_edit_test.cc inventory_file_test.cc rollout_test.cc table_encoder_test.cc
     relay_edit_test.cc update_queue_test.cc ${PROJECT_SOURCE_DIR}/src/controller/membership/update_queue.cc
+    ${PROJECT_SOURCE_DIR}/src/daemon/membership/table_set.cc
   LIBRARIES overlay_inventory overlay_protocol)
 
 add_executable(mock_fleet mock_fleet.cc)

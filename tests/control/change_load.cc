@@ -28,7 +28,23 @@ struct Options {
   uint32_t first_network = 1;
   uint32_t network_count = 1;
   bool spreads_clients = false;
+  uint32_t spanning_interval = 0;
+  uint32_t burst_size = 0;
 };
+
+/// In milliseconds.
+struct Latencies {
+  std::vector<double> others;
+  std::vector<double> spanning;
+};
+
+std::string format_latencies(std::vector<double> latencies, std::string_view prefix) {
+  std::ranges::sort(latencies);
+  return fmt::format(
+      R"("{0}median_ms": {1:.0f}, "{0}p90_ms": {2:.0f}, "{0}p99_ms": {3:.0f}, "{0}max_ms": {4:.0f})",
+      prefix, latencies.at(latencies.size() / 2), latencies.at(latencies.size() * 9 / 10),
+      latencies.at(latencies.size() * 99 / 100), latencies.back());
+}
 
 class LoadClient {
  public:
@@ -37,18 +53,24 @@ class LoadClient {
     client_.get_audit_log(1);
   }
 
-  /// Returns the latency of each change, in milliseconds.
-  std::vector<double> run_changes(Clock::time_point start_time, std::atomic<uint64_t>& count) {
-    std::vector<double> latencies;
+  Latencies run_changes(Clock::time_point start_time, std::atomic<uint64_t>& count) {
+    Latencies latencies;
     while (true) {
-      const auto due_time = start_time + Seconds(static_cast<double>(count++) / options_.rate);
-      if (std::max<Seconds>(due_time - start_time, Clock::now() - start_time).count() >=
-          options_.duration_s) {
+      const uint64_t number = count++;
+      const bool is_burst = options_.burst_size != 0;
+      const auto due_time =
+          start_time + Seconds(is_burst ? 0 : static_cast<double>(number) / options_.rate);
+      if (is_burst ? number >= options_.burst_size
+                   : std::max<Seconds>(due_time - start_time, Clock::now() - start_time).count() >=
+                         options_.duration_s) {
         return latencies;
       }
+      const bool is_spanning =
+          options_.spanning_interval != 0 && number % options_.spanning_interval == 0;
       std::this_thread::sleep_until(due_time);
-      make_change();
-      latencies.push_back(1000 * Seconds(Clock::now() - due_time).count());
+      make_change(is_spanning);
+      (is_spanning ? latencies.spanning : latencies.others)
+          .push_back(1000 * Seconds(Clock::now() - due_time).count());
     }
   }
 
@@ -61,19 +83,22 @@ class LoadClient {
     return client;
   }
 
-  void make_change() {
+  void make_change(bool is_spanning) {
     api::ChangeRequest request;
-    if (vm_name_.empty()) {
+    std::string& vm_name = is_spanning ? spanning_vm_name_ : vm_name_;
+    if (vm_name.empty() || options_.burst_size != 0) {
       const uint64_t number = absl::Uniform<uint64_t>(generator_, 0, uint64_t{1} << 40);
       schema::VmSpec& spec = *request.mutable_edit()->mutable_add()->add_vms();
       spec.set_network(fmt::format(
-          "n{}", options_.first_network + absl::Uniform(generator_, 0U, options_.network_count)));
+          "n{}", is_spanning ? 0
+                             : options_.first_network +
+                                   absl::Uniform(generator_, 0U, options_.network_count)));
       spec.set_host(fmt::format("h{:04}", absl::Uniform(generator_, 0U, options_.host_count)));
-      spec.mutable_vm()->set_name(vm_name_ = fmt::format("load-{}", number));
+      spec.mutable_vm()->set_name(vm_name = fmt::format("load-{}", number));
       spec.mutable_vm()->set_mac(0x060000000000 + number);
       spec.mutable_vm()->set_guest_mtu(1500);
     } else {
-      request.mutable_edit()->set_remove_vm(std::exchange(vm_name_, {}));
+      request.mutable_edit()->set_remove_vm(std::exchange(vm_name, {}));
     }
     client_.reset_deadline();
     api::ChangeResponse response = client_.make_change(request, /*retries_refusal=*/true);
@@ -87,6 +112,7 @@ class LoadClient {
   ctl::OperatorClient client_;
   absl::BitGen generator_;
   std::string vm_name_;
+  std::string spanning_vm_name_;
 };
 
 int run_load(const Options& options) {
@@ -97,23 +123,25 @@ int run_load(const Options& options) {
   }
   const Clock::time_point start_time = Clock::now() + std::chrono::milliseconds(100);
   std::atomic<uint64_t> count = 0;
-  std::vector<std::future<std::vector<double>>> results;
+  std::vector<std::future<Latencies>> results;
   results.reserve(clients.size());
   for (LoadClient& client : clients) {
     results.push_back(
         std::async(std::launch::async, [&] { return client.run_changes(start_time, count); }));
   }
-  std::vector<double> latencies;
+  Latencies all;
   for (auto& result : results) {
-    std::ranges::copy(result.get(), std::back_inserter(latencies));
+    const Latencies latencies = result.get();
+    std::ranges::copy(latencies.others, std::back_inserter(all.others));
+    std::ranges::copy(latencies.spanning, std::back_inserter(all.spanning));
   }
-  std::ranges::sort(latencies);
-  const double rate =
-      static_cast<double>(latencies.size()) / Seconds(Clock::now() - start_time).count();
-  fmt::print(R"({{"rate": {:.0f}, "median_ms": {:.0f}, "p99_ms": {:.0f}, "max_ms": {:.0f}}})"
+  const size_t done_count = all.others.size() + all.spanning.size();
+  fmt::print(R"({{"done_count": {}, "rate": {:.0f}, {}{}}})"
              "\n",
-             rate, latencies.at(latencies.size() / 2), latencies.at(latencies.size() * 99 / 100),
-             latencies.back());
+             done_count,
+             static_cast<double>(done_count) / Seconds(Clock::now() - start_time).count(),
+             format_latencies(all.others, ""),
+             all.spanning.empty() ? "" : ", " + format_latencies(all.spanning, "spanning_"));
   return 0;
 }
 
@@ -130,6 +158,9 @@ int main(int argc, char** argv) {
   app.add_option("--hosts", options.host_count, "Hosts to choose from");
   app.add_option("--first-network", options.first_network, "The first network to choose from");
   app.add_option("--networks", options.network_count, "Networks to choose from");
+  app.add_option("--spanning-interval", options.spanning_interval,
+                 "One change in this many is in network n0");
+  app.add_option("--burst", options.burst_size, "Add this many VMs, which are all due at once");
   app.add_flag("--spread", options.spreads_clients, "Use every controller, and not the first");
   return overlay::common::run_program(app, argc, argv, [&] { return overlay::run_load(options); });
 }

@@ -8,15 +8,16 @@ import subprocess
 from control_environment import BIN_DIRECTORY
 
 
-def make_large_inventory(host_count):
-    """Has 35 VMs and 22.5 networks for each host, up to 240,000 VMs.
+def make_large_inventory(host_count, vm_count=None, network_count=None, spanning_vm_count=None):
+    """By default, has 35 VMs and 22.5 networks for each host, up to 240,000 VMs.
 
-    Network n0 has one VM on each of the first 1,000 hosts.
+    The VMs of network n0 go to the hosts in turn: by default, one to each of the first 1,000.
     """
     generator = random.Random(1)
-    vm_count = min(35 * host_count, 240_000)
-    network_count = vm_count * 9 // 14
-    placements = [(0, host) for host in range(min(host_count, 1000))]
+    vm_count = vm_count or min(35 * host_count, 240_000)
+    network_count = network_count or vm_count * 9 // 14
+    placements = [(0, index % host_count)
+                  for index in range(spanning_vm_count or min(host_count, 1000))]
     placements += [(network, generator.randrange(host_count))
                    for network in range(1, network_count)]
     while len(placements) < vm_count:
@@ -50,9 +51,17 @@ class MockFleet(contextlib.AbstractContextManager):
              ",".join(controller.endpoint for controller in cluster.controllers), *options],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
+    @property
+    def pid(self):
+        return self._process.pid
+
     def get_totals(self):
         print(file=self._process.stdin, flush=True)
         return json.loads(self._process.stdout.readline())
+
+    def close_streams(self):
+        print("close", file=self._process.stdin, flush=True)
+        self._process.stdout.readline()
 
     def __exit__(self, *exception):
         self._process.kill()

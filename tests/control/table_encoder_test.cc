@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "daemon/membership/table_set.h"
 #include "inventory/request_error.h"
 #include "tests/control/inventory_fixture.h"
 
@@ -20,6 +21,9 @@ struct Tables {
   void apply_update(const std::string& encoding) {
     schema::TableUpdate update;
     ASSERT_TRUE(update.ParseFromString(encoding));
+    if (update.is_snapshot()) {
+      *this = {.sent_keys = sent_keys};
+    }
     for (const uint32_t address : update.removed_hosts()) {
       hosts.erase(address);
     }
@@ -46,7 +50,7 @@ std::string generate_edit(std::mt19937& generator) {
   const uint32_t host_number = generator() % 5;
   const uint32_t network_number = generator() % 4;
   const std::string host = fmt::format("'h{}'", host_number);
-  const std::string network = fmt::format("'n{}'", network_number);
+  const std::string network = generator() % 5 == 0 ? "'red'" : fmt::format("'n{}'", network_number);
   const std::string flag = generator() % 2 == 0 ? "true" : "false";
   const std::string add_vm =
       fmt::format("add {{ vms {{ vm {{ {} mac: {} guest_mtu: 1500 }} network: {} host: {} }} }}",
@@ -63,48 +67,161 @@ std::string generate_edit(std::mt19937& generator) {
       fmt::format("set_omit_tags_to_fit {{ name: {} value: {} }}", network, flag),
       "remove_vm" + vm.substr(vm.find(':')),
       fmt::format("remove_hosts {{ names: {} with_vms: {} }}", host, generator() % 8 == 0),
-      fmt::format("remove_network {{ name: {} with_vms: {} }}", network, generator() % 8 == 0)};
+      fmt::format("remove_network {{ name: {} with_vms: {} }}", network,
+                  generator() % 8 == 0 && network != "'red'")};
   return edits[generator() % edits.size()];
 }
 
-using TableEncoderTest = InventoryFixture;
+schema::TableUpdate parse_update(const std::string& encoding) {
+  schema::TableUpdate update;
+  EXPECT_TRUE(update.ParseFromString(encoding));
+  return update;
+}
 
-TEST_F(TableEncoderTest, DeltasOfRandomEditsAddUpToTheSnapshot) {
+class TableEncoderTest : public InventoryFixture {
+ protected:
+  /// Returns false if the edit is refused.
+  bool try_edit(TableEncoder& encoder, const std::string& text) {
+    dirty_keys_ = {};
+    try {
+      apply_edit(text);
+    } catch (const RequestError&) {
+      return false;
+    }
+    encoder.record_change(dirty_keys_);
+    return true;
+  }
+
+  /// Gives the encoder enough members in network `red` to share its encodings.
+  void add_spanning_hosts() {
+    for (uint32_t index = 0; index < 8; ++index) {
+      apply_edit(fmt::format(
+          "add {{ hosts {{ name: 's{0}' address: {1} }} vms {{ vm {{ name: 's{0}' mac: {2} "
+          "guest_mtu: 1500 }} network: 'red' host: 's{0}' }} }}",
+          index, 0x0B000001 + index, 100 + index));
+    }
+  }
+};
+
+/// The parameter is the capacity of the journal.
+class RandomEditTest : public TableEncoderTest, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Journals, RandomEditTest,
+                         testing::Values(3, ChangeJournal::kDefaultCapacity));
+
+TEST_P(RandomEditTest, DeltasAddUpToTheSnapshot) {
+  add_spanning_hosts();
+  TableEncoder encoder(inventory_, GetParam());
   std::mt19937 generator(1);
   std::map<std::string, Tables> tables_by_host;
   size_t delta_count = 0;
   for (int step = 0; step < 20'000; ++step) {
-    try {
-      apply_edit(generate_edit(generator));
-    } catch (const RequestError&) {
+    if (!try_edit(encoder, generate_edit(generator))) {
       continue;
     }
     std::erase_if(tables_by_host,
                   [&](const auto& entry) { return inventory_.find_host(entry.first) == nullptr; });
-    if (generator() % 2 == 0) {
-      continue;
-    }
-    TableEncoder encoder(inventory_);
     for (const auto& [name, host] : inventory_.get_hosts()) {
+      if (generator() % 2 == 0) {
+        continue;
+      }
       Tables expected;
-      expected.apply_update(encoder.encode_snapshot(host, expected.sent_keys));
-      const auto [entry, is_new] = tables_by_host.try_emplace(name, expected);
+      expected.apply_update(TableEncoder(inventory_).encode_snapshot(host, expected.sent_keys));
+      const auto [entry, is_new] = tables_by_host.try_emplace(name);
       Tables& actual = entry->second;
-      if (const auto delta =
-              is_new ? std::nullopt : encoder.encode_delta(host, dirty_keys_, actual.sent_keys)) {
-        actual.apply_update(*delta);
-        ++delta_count;
+      if (is_new) {
+        actual.apply_update(encoder.encode_snapshot(host, actual.sent_keys));
+      } else if (const auto update = encoder.encode_update(host, actual.sent_keys)) {
+        actual.apply_update(update->encoding);
+        const bool is_snapshot = parse_update(update->encoding).is_snapshot();
+        ASSERT_TRUE(!is_snapshot || GetParam() != ChangeJournal::kDefaultCapacity);
+        delta_count += is_snapshot ? 0 : 1;
       }
       ASSERT_EQ(actual.vms, expected.vms) << "step " << step;
       ASSERT_EQ(actual.networks, expected.networks) << "step " << step;
       ASSERT_TRUE(std::ranges::includes(actual.hosts, expected.hosts)) << "step " << step;
       for (const auto& [address, encoding] : actual.hosts) {
         ASSERT_NE(inventory_.find_host(address), nullptr) << "step " << step;
+        ASSERT_EQ(encoding, inventory_.find_host(address)->host.SerializeAsString());
       }
     }
-    dirty_keys_ = {};
   }
   EXPECT_GT(delta_count, 1000);
+}
+
+// The hosts keep their tables while they are disconnected or removed, and the controller restarts.
+TEST_P(RandomEditTest, AResumedHostHoldsWhatASnapshotContains) {
+  struct Host {
+    daemon::TableSet tables;
+    /// Follows the deltas that the engines get.
+    daemon::TableSet engine_tables;
+    /// Empty while the host is disconnected.
+    std::optional<SentKeys> sent_keys;
+
+    void apply_update(const schema::TableUpdate& update) {
+      tables.apply_update(update);
+      engine_tables.apply_update(update);
+    }
+  };
+  add_spanning_hosts();
+  auto encoder = std::make_unique<TableEncoder>(inventory_, GetParam());
+  std::mt19937 generator(2);
+  std::map<std::string, Host> hosts;
+  size_t resumption_count = 0;
+  for (int step = 0; step < 20'000; ++step) {
+    if (!try_edit(*encoder, generate_edit(generator))) {
+      continue;
+    }
+    const bool restarts = generator() % 50 == 0;
+    if (restarts) {
+      encoder = std::make_unique<TableEncoder>(inventory_, GetParam());
+    }
+    for (auto& [name, host] : hosts) {
+      if (restarts || inventory_.find_host(name) == nullptr || generator() % 8 == 0) {
+        host.sent_keys.reset();
+      }
+    }
+    for (const auto& [name, entry] : inventory_.get_hosts()) {
+      Host& host = hosts[name];
+      if (host.sent_keys) {
+        if (const auto update = encoder->encode_update(entry, *host.sent_keys)) {
+          host.apply_update(parse_update(update->encoding));
+        }
+        continue;
+      }
+      if (generator() % 8 != 0) {
+        continue;
+      }
+      std::set<uint32_t> vnis;
+      for (const auto& [vni, network] : host.tables.get_networks()) {
+        vnis.insert(vni);
+      }
+      SentKeys snapshot_keys;
+      const schema::TableUpdate snapshot =
+          parse_update(encoder->encode_snapshot(entry, snapshot_keys));
+      const auto delta = encoder->encode_resumption(entry, host.tables.get_revision(), vnis,
+                                                    host.sent_keys.emplace());
+      if (!delta) {
+        host.apply_update(snapshot);
+        host.sent_keys = snapshot_keys;
+        continue;
+      }
+      ++resumption_count;
+      host.engine_tables.apply_update(host.tables.apply_resumption(parse_update(*delta)));
+      ASSERT_TRUE(host.tables.is_repeated_by(snapshot)) << "step " << step;
+      ASSERT_TRUE(host.engine_tables.is_repeated_by(snapshot)) << "step " << step;
+      ASSERT_EQ(host.sent_keys->hosts, snapshot_keys.hosts) << "step " << step;
+    }
+  }
+  EXPECT_GT(resumption_count, 1000);
+}
+
+TEST_F(TableEncoderTest, AHostOfARefilledInventoryDoesNotResumeFromTheEarlierOne) {
+  const uint64_t revision = inventory_.get_revision();
+  apply_edit("remove_hosts { names: ['a', 'b', 'c'] with_vms: true }");
+  apply_edit("add { hosts { name: 'a' address: 3221225985 } }");
+  SentKeys sent_keys;
+  EXPECT_FALSE(TableEncoder(inventory_)
+                   .encode_resumption(*inventory_.find_host("a"), revision, {1}, sent_keys));
 }
 
 TEST_F(TableEncoderTest, ChangeReachesOnlyItsHostsAndTheirWitnesses) {
@@ -112,12 +229,12 @@ TEST_F(TableEncoderTest, ChangeReachesOnlyItsHostsAndTheirWitnesses) {
     apply_edit(fmt::format("add {{ hosts {{ name: 'h{}' address: {} unmanaged: {} }} }}", index,
                            0x0A000001 + index, index % 10 == 0));
   }
+  TableEncoder encoder(inventory_);
   std::map<std::string, SentKeys> sent_keys;
   for (const auto& [name, host] : inventory_.get_hosts()) {
-    TableEncoder(inventory_).encode_snapshot(host, sent_keys[name]);
+    encoder.encode_snapshot(host, sent_keys[name]);
   }
-  dirty_keys_ = {};
-  apply_edit("remove_vm: 'b1'");
+  ASSERT_TRUE(try_edit(encoder, "remove_vm: 'b1'"));
 
   const HostEntry& changed_host = *inventory_.find_host("c");
   const schema::WitnessList list = inventory_.make_witness_list(changed_host);
@@ -129,9 +246,10 @@ TEST_F(TableEncoderTest, ChangeReachesOnlyItsHostsAndTheirWitnesses) {
   EXPECT_EQ(expected_addresses.size(), 5);
   std::set<uint32_t> addresses;
   for (const auto& [name, host] : inventory_.get_hosts()) {
-    const auto delta = TableEncoder(inventory_).encode_delta(host, dirty_keys_, sent_keys[name]);
+    const auto delta = encoder.encode_update(host, sent_keys[name]);
     schema::TableUpdate update;
-    ASSERT_TRUE(update.ParseFromString(delta.value_or("")));
+    ASSERT_TRUE(update.ParseFromString(delta ? delta->encoding : ""));
+    EXPECT_EQ(delta && delta->changes_own_tables, &host == &changed_host);
     for (const schema::Witness& witness : update.witness_list().witnesses()) {
       addresses.insert(host.host.address());
       EXPECT_EQ(witness.required_revision() == inventory_.get_revision(),

@@ -4,31 +4,49 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 namespace overlay::controller {
 namespace {
 
-constexpr uint32_t kVni = 7;
-
-/// The change's only MAC address is its revision.
-void push_change(UpdateQueue& queue, uint64_t revision, const inventory::AddressSet& addresses) {
-  inventory::DirtyKeys dirty_keys;
-  dirty_keys.networks[kVni].macs = {revision};
-  dirty_keys.affected_hosts = addresses;
-  queue.push_changes(std::move(dirty_keys), revision - 1);
+void push_change(UpdateQueue& queue, uint64_t revision, const std::vector<uint32_t>& addresses,
+                 bool is_urgent = false) {
+  for (const uint32_t address : addresses) {
+    queue.push_change(address, revision - 1, is_urgent);
+  }
 }
 
 TEST(UpdateQueue, AChangeDuringATraversalCompletesWithinOneUpdateOfEachHost) {
   UpdateQueue queue;
   push_change(queue, 1, {1, 2, 3, 4});
-  queue.pop_front();
+  ASSERT_TRUE(queue.pop_turn(true));
   push_change(queue, 2, {1, 2, 3, 4});
   for (int index = 0; index < 4; ++index) {
     EXPECT_EQ(queue.get_complete_revision(), index < 3 ? 0 : 1);
-    queue.pop_front();
+    ASSERT_TRUE(queue.pop_turn(true));
   }
   EXPECT_TRUE(queue.is_empty());
-  EXPECT_TRUE(queue.get_dirty_keys().is_empty());
+  EXPECT_FALSE(queue.get_complete_revision());
+}
+
+TEST(UpdateQueue, AnUrgentChangeWaitsForOneHostOfEachOtherQueue) {
+  UpdateQueue queue;
+  for (uint32_t address = 1; address <= 3000; address += 3) {
+    push_change(queue, 1, {address});
+    queue.push_host(address + 1, UpdateQueue::kControl);
+    queue.push_host(address + 2, UpdateQueue::kWitness);
+  }
+  ASSERT_TRUE(queue.pop_turn(true));
+  push_change(queue, 2, {2998}, /*is_urgent=*/true);
+  std::set<UpdateQueue::Reason> reasons;
+  for (size_t count = 0; count < UpdateQueue::kReasonCount; ++count) {
+    const UpdateQueue::Turn turn = queue.pop_turn(true).value();
+    EXPECT_EQ(turn.is_urgent, turn.address == 2998);
+    reasons.insert(turn.reason);
+  }
+  EXPECT_EQ(reasons.size(), UpdateQueue::kReasonCount);
+  EXPECT_FALSE(queue.lacks_change(2998));
+  EXPECT_EQ(queue.get_complete_revision(), 0);
 }
 
 TEST(UpdateQueue, EveryHostGetsEachOfItsChangesBeforeThatCountsAsComplete) {
@@ -37,25 +55,24 @@ TEST(UpdateQueue, EveryHostGetsEachOfItsChangesBeforeThatCountsAsComplete) {
   UpdateQueue queue;
   std::map<uint32_t, std::set<uint64_t>> missing_revisions;
   for (uint64_t revision = 1; revision <= 2000; ++revision) {
-    inventory::AddressSet addresses;
     for (size_t count = generator() % 8; count > 0; --count) {
       const uint32_t address = generator() % kHostCount;
-      addresses.insert(address);
+      push_change(queue, revision, {address}, generator() % 4 == 0);
       missing_revisions[address].insert(revision);
     }
-    push_change(queue, revision, addresses);
-    for (size_t count = generator() % 6; count > 0 && !queue.is_empty(); --count) {
-      const std::set<uint64_t>& macs = queue.get_dirty_keys().networks.at(kVni).macs;
-      ASSERT_TRUE(std::ranges::includes(macs, missing_revisions.at(queue.get_front())));
-      ASSERT_LE(macs.size(), 100) << "the keys of finished changes must be dropped";
-      missing_revisions.erase(queue.get_front());
-      queue.pop_front();
+    queue.push_host(generator() % kHostCount, UpdateQueue::kControl);
+    for (size_t count = generator() % 8; count > 0; --count) {
+      if (const auto turn = queue.pop_turn(generator() % 4 != 0)) {
+        missing_revisions.erase(turn->address);
+      }
     }
     uint64_t expected_revision = revision;
     for (const auto& [address, revisions] : missing_revisions) {
+      ASSERT_TRUE(queue.lacks_change(address));
       expected_revision = std::min(expected_revision, *revisions.begin() - 1);
     }
     ASSERT_EQ(queue.get_complete_revision().value_or(revision), expected_revision);
+    ASSERT_GE(expected_revision + 100, revision) << "no host may starve";
   }
 }
 

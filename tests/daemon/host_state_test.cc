@@ -212,5 +212,22 @@ TEST(TableSetTest, RemovalsPrecedeAdditionsAndSnapshotReplacesAll) {
   EXPECT_EQ(tables.make_snapshot().networks_size(), 0);
 }
 
+TEST(HostState, AResumptionAppliesOnlyToTheTablesThatItNames) {
+  SavedState saved = make_saved_state(1);
+  saved.assignment.set_revision_history_id(7);
+  saved.tables.add_hosts()->set_address(2);
+  HostState state(kAddress, saved);
+  schema::ControllerMessage message;
+  message.mutable_tables()->set_revision(5);
+  for (const auto& [revision, history_id] : {std::pair(2, 7), {1, 8}, {1, 7}}) {
+    message.mutable_resumption()->set_revision(revision);
+    message.mutable_resumption()->set_history_id(history_id);
+    EXPECT_EQ(state.is_stale(message), revision != 1 || history_id != 7);
+    EXPECT_TRUE(HostState(kAddress, std::nullopt).is_stale(message));
+  }
+  EXPECT_EQ(state.on_controller_message(message).tables->removed_hosts_size(), 1);
+  EXPECT_EQ(state.get_tables().get_host_count(), 0U);
+}
+
 }  // namespace
 }  // namespace overlay::daemon

@@ -26,6 +26,17 @@ constexpr size_t kMaxFurtherFailedVmCount = 2048;
 constexpr size_t kMaxUrgentTelemetryKeyCount = 16;
 /// This many hosts of each replica receive a revision that changes no connected host's tables.
 constexpr size_t kRevisionHolderCount = 4;
+/// A change to a network with more hosts is a bulk change for all but the VM's own hosts.
+constexpr size_t kMaxUrgentMemberCount = 128;
+/// With more sessions, a round of bulk changes takes kBulkRoundDuration. A steady stream of changes
+/// to a spanning network then costs each host two updates a second, and leaves the rest of the
+/// sender's rate to other changes (journal/control-plane-scale.md).
+constexpr size_t kMaxUnpacedSessionCount = 600;
+constexpr Clock::duration kBulkRoundDuration = std::chrono::milliseconds(500);
+/// The turns that a round may make up after the decision thread has waited for etcd.
+constexpr Clock::duration kMaxBulkCredit = std::chrono::milliseconds(100);
+
+const grpc::Status kReplacedStatus(grpc::ABORTED, "the host was removed or has joined again");
 
 size_t select_shard(const std::string& host_name) {
   return std::hash<std::string>()(host_name) % kShardCount;
@@ -81,6 +92,25 @@ inventory::AddressSet find_witnesses(const inventory::Inventory& inventory,
     }
   }
   return witnesses;
+}
+
+/// The revision and the history of the host's tables must both be the store's.
+bool can_resume(const FleetState& state, const schema::Hello& hello) {
+  const uint64_t history_id = hello.saved_assignment().revision_history_id();
+  return hello.can_resume() && history_id != 0 &&
+         hello.table_revision() <= state.inventory.get_revision() &&
+         state.histories.find_revision_id(hello.table_revision()) == history_id;
+}
+
+std::set<uint32_t> collect_vnis(const schema::Hello& hello) {
+  std::set<uint32_t> vnis;
+  for (const schema::Network& network : hello.networks()) {
+    // An agent also lists the VNIs of its host's devices, without a name.
+    if (!network.name().empty()) {
+      vnis.insert(network.vni());
+    }
+  }
+  return vnis;
 }
 
 /// For a host that joined before the recovery began. This store has replaced its tables since its
@@ -153,7 +183,8 @@ void HostSessions::erase_session(Sessions::iterator entry) {
 
 void HostSessions::update_lag(const Session& session) {
   const schema::HostStatus& status = session.status;
-  if (session.sent_revision != 0 &&
+  // The entry of a host that is ahead of `published_revision_` shows how far it has come.
+  if (session.sent_revision != 0 && session.urgent_revision <= published_revision_ &&
       std::min({status.applied_revision(), status.saved_revision(), status.settled_revision()}) >=
           session.sent_revision) {
     lagging_hosts_.erase(session.number);
@@ -186,7 +217,8 @@ void HostSessions::close_silent_streams(const FleetState& state) {
   }
 }
 
-void HostSessions::admit(std::shared_ptr<HostStream> stream, int64_t join_order) {
+void HostSessions::admit(const FleetState& state, std::shared_ptr<HostStream> stream,
+                         int64_t join_order) {
   const std::string name = get_session_key(stream->get_hello());
   spdlog::debug("host '{}' joined", name);
   const std::scoped_lock lock(mutex_);
@@ -201,7 +233,7 @@ void HostSessions::admit(std::shared_ptr<HostStream> stream, int64_t join_order)
       session.stream->get_hello().saved_assignment().revision_history_id());
   mark_presence_dirty(name);
   update_lag(session);
-  needs_full_update_ = true;
+  queue_host(state, session.stream->get_hello().host_name());
 }
 
 void HostSessions::decide_reports(Decision& decision) const {
@@ -262,70 +294,125 @@ std::vector<HostSessions::Acknowledgement> HostSessions::list_acknowledgements()
   return entries;
 }
 
-void HostSessions::send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys) {
-  const bool can_send_tables = state.lost_revision == 0;
-  const uint64_t revision = state.inventory.get_revision();
-  if (can_send_tables && !dirty_keys.is_empty()) {
-    // The affected hosts of a host's own change are not listed.
-    needs_full_update_ |= !dirty_keys.hosts.empty();
-    needs_revision_holders_ |= !has_connected_host(state, dirty_keys.affected_hosts);
-    unwitnessed_hosts_.insert(dirty_keys.affected_hosts.begin(), dirty_keys.affected_hosts.end());
-    queue_.push_changes(std::exchange(dirty_keys, {}), queued_revision_);
+void HostSessions::on_state_reset(const FleetState& state) {
+  encoder_ = std::make_unique<inventory::TableEncoder>(state.inventory);
+  queued_revision_ = 0;
+}
+
+void HostSessions::on_state_changed(const FleetState& state, const schema::StateChange& change,
+                                    const inventory::DirtyKeys& dirty_keys) {
+  if (!dirty_keys.is_empty()) {
+    encoder_->record_change(dirty_keys);
+    queue_table_change(state, dirty_keys);
   }
-  if (can_send_tables && std::exchange(needs_revision_holders_, false)) {
-    select_revision_holders();
-  }
-  if (encoder_revision_ != revision) {
-    encoder_.reset();
-  }
-  if (std::exchange(needs_full_update_, false)) {
-    for (auto& [name, session] : sessions_) {
-      send_update(state, queue_.get_dirty_keys(), session);
+  if (std::exchange(are_tables_withheld_, state.lost_revision != 0) && !are_tables_withheld_) {
+    for (const auto& [name, entry] : state.inventory.get_hosts()) {
+      queue_.push_change(entry.host.address(), queued_revision_, /*is_urgent=*/false);
     }
-    if (can_send_tables) {
-      clear_queues();
+  }
+  queued_revision_ = state.inventory.get_revision();
+  for (const std::string& name : change.removed_hosts()) {
+    review_host(state, name);
+  }
+  for (const schema::HostRecord& record : change.hosts()) {
+    review_host(state, record.name());
+  }
+  for (const schema::HostProcess& process : change.processes()) {
+    review_host(state, process.name());
+  }
+}
+
+void HostSessions::queue_table_change(const FleetState& state,
+                                      const inventory::DirtyKeys& dirty_keys) {
+  if (sessions_.empty()) {
+    return;
+  }
+  needs_revision_holders_ |= !has_connected_host(state, dirty_keys.affected_hosts);
+  unwitnessed_hosts_.insert(dirty_keys.affected_hosts.begin(), dirty_keys.affected_hosts.end());
+  const auto push_changes = [&](auto&& addresses, bool is_urgent) {
+    for (const uint32_t address : addresses) {
+      queue_.push_change(address, queued_revision_, is_urgent);
     }
-  } else if (can_send_tables) {
-    send_queued_updates(state);
+  };
+  push_changes(dirty_keys.port_hosts, true);
+  push_changes(dirty_keys.hosts, true);
+  for (const auto& [vni, dirty] : dirty_keys.networks) {
+    if (const inventory::NetworkEntry* network = state.inventory.find_network(vni);
+        network != nullptr && network->port_counts.size() <= kMaxUrgentMemberCount) {
+      for (const auto& [address, port_count] : network->port_counts) {
+        queue_.push_change(address, queued_revision_, /*is_urgent=*/true);
+      }
+    }
   }
-  if (can_send_tables) {
-    answer_table_queries();
+  push_changes(dirty_keys.affected_hosts, false);
+  // Former peers and witnesses hold a host's record too, and `affected_hosts` lacks them.
+  if (!dirty_keys.hosts.empty()) {
+    for (const auto& [name, entry] : state.inventory.get_hosts()) {
+      queue_.push_change(entry.host.address(), queued_revision_, /*is_urgent=*/false);
+    }
   }
+}
+
+void HostSessions::review_host(const FleetState& state, const std::string& host_name) {
+  for (Session* session : find_sessions(host_name)) {
+    if (!is_current_process(state, session->stream->get_hello())) {
+      session->stream->close(kReplacedStatus);
+    } else if (state.rollout.hosts.at(host_name).epoch != session->sent_assignment.epoch()) {
+      queue_host(state, host_name);
+    }
+  }
+}
+
+void HostSessions::queue_host(const FleetState& state, const std::string& host_name) {
+  if (const inventory::HostEntry* host = state.inventory.find_host(host_name)) {
+    queue_.push_host(host->host.address(), UpdateQueue::kControl);
+  }
+}
+
+void HostSessions::add_table_queries(const FleetState& state,
+                                     const std::map<std::string, uint64_t>& queries) {
+  for (const auto& [name, nonce] : queries) {
+    if (const auto entry = sessions_.find(name); entry != sessions_.end()) {
+      entry->second.table_query = nonce;
+      queue_host(state, name);
+    }
+  }
+}
+
+void HostSessions::send_updates(const FleetState& state) {
+  if (!are_tables_withheld_ && std::exchange(needs_revision_holders_, false)) {
+    select_revision_holders(state);
+  }
+  queue_witnesses(state);
+  send_queued_updates(state);
   sender_.flush_messages();
-  if (can_send_tables) {
-    queued_revision_ = revision;
-    published_revision_ = queue_.get_complete_revision().value_or(revision);
+  if (!are_tables_withheld_) {
+    publish_revision(queue_.get_complete_revision().value_or(queued_revision_));
   }
 }
 
-void HostSessions::answer_table_queries() {
-  std::erase_if(table_queries_, [&](const auto& query) {
-    const auto entry = sessions_.find(query.first);
-    if (entry == sessions_.end()) {
-      return true;
+void HostSessions::publish_revision(uint64_t revision) {
+  published_revision_ = revision;
+  for (; !urgent_updates_.empty() && urgent_updates_.front().first <= revision;
+       urgent_updates_.pop_front()) {
+    if (const auto entry = sessions_.find(urgent_updates_.front().second);
+        entry != sessions_.end()) {
+      update_lag(entry->second);
     }
-    const Session& session = entry->second;
-    if (session.sent_revision == 0 || is_queued(session.stream->get_hello().address())) {
-      return false;
-    }
-    schema::ControllerMessage message;
-    message.set_answered_table_query(query.second);
-    sender_.queue_message(session.stream, std::move(message));
-    return true;
-  });
+  }
 }
 
-void HostSessions::select_revision_holders() {
+void HostSessions::select_revision_holders(const FleetState& state) {
   size_t count = 0;
   for (auto entry = sessions_.begin(); count < kRevisionHolderCount && entry != sessions_.end();
        ++entry) {
     // An agent saves nothing.
     if (!is_agent(entry->second.stream->get_hello())) {
       entry->second.needs_revision = true;
+      queue_host(state, entry->first);
       ++count;
     }
   }
-  needs_full_update_ = true;
 }
 
 bool HostSessions::has_connected_host(const FleetState& state,
@@ -337,113 +424,131 @@ bool HostSessions::has_connected_host(const FleetState& state,
   });
 }
 
+void HostSessions::queue_witnesses(const FleetState& state) {
+  const Clock::time_point now = Clock::now();
+  if (unwitnessed_hosts_.empty() || now < next_witness_time_) {
+    return;
+  }
+  size_t count = 0;
+  for (const uint32_t address :
+       find_witnesses(state.inventory, std::exchange(unwitnessed_hosts_, {}))) {
+    if (!queue_.lacks_change(address) &&
+        sessions_.contains(state.inventory.find_host(address)->host.name())) {
+      queue_.push_host(address, UpdateQueue::kWitness);
+      ++count;
+    }
+  }
+  next_witness_time_ =
+      now + std::min<Clock::duration>(count * kWitnessPausePerHost, kMaxWitnessPause);
+}
+
+absl::InlinedVector<HostSessions::Session*, 2> HostSessions::find_sessions(
+    const std::string& host_name) {
+  absl::InlinedVector<Session*, 2> sessions;
+  if (const auto entry = sessions_.find(host_name); entry != sessions_.end()) {
+    sessions.push_back(&entry->second);
+  }
+  const std::string agent_prefix = host_name + "/";
+  for (auto entry = sessions_.lower_bound(agent_prefix);
+       entry != sessions_.end() && entry->first.starts_with(agent_prefix); ++entry) {
+    sessions.push_back(&entry->second);
+  }
+  return sessions;
+}
+
 void HostSessions::send_queued_updates(const FleetState& state) {
-  if (const Clock::time_point now = Clock::now();
-      stale_witnesses_.empty() && !unwitnessed_hosts_.empty() && now >= next_witness_time_) {
-    for (const uint32_t address :
-         find_witnesses(state.inventory, std::exchange(unwitnessed_hosts_, {}))) {
-      if (!is_queued(address) && find_session(state, address) != sessions_.end()) {
-        stale_witnesses_.push_back(address);
+  const Clock::time_point now = Clock::now();
+  next_bulk_time_ = std::max(next_bulk_time_, now - kMaxBulkCredit);
+  while (sender_.has_capacity()) {
+    const std::optional<UpdateQueue::Turn> turn = queue_.pop_turn(next_bulk_time_ <= now);
+    if (!turn) {
+      return;
+    }
+    const inventory::HostEntry* host = state.inventory.find_host(turn->address);
+    if (host == nullptr) {
+      continue;
+    }
+    for (Session* session : find_sessions(host->host.name())) {
+      if (turn->is_urgent && !are_tables_withheld_) {
+        session->urgent_revision = state.inventory.get_revision();
+        urgent_updates_.emplace_back(session->urgent_revision,
+                                     get_session_key(session->stream->get_hello()));
       }
-    }
-    next_witness_time_ =
-        now +
-        std::min<Clock::duration>(stale_witnesses_.size() * kWitnessPausePerHost, kMaxWitnessPause);
-  }
-  // The two queues alternate, so that neither can starve the other.
-  while (sender_.has_capacity() && (!queue_.is_empty() || !stale_witnesses_.empty())) {
-    if (!queue_.is_empty()) {
-      update_host(state, queue_.get_dirty_keys(), queue_.get_front());
-      queue_.pop_front();
-    }
-    if (!stale_witnesses_.empty()) {
-      // An update without its own changes would give a queued host a revision that it lacks.
-      if (!is_queued(stale_witnesses_.back())) {
-        update_host(state, {}, stale_witnesses_.back());
+      if (turn->reason == UpdateQueue::kBulkChange && sessions_.size() > kMaxUnpacedSessionCount) {
+        next_bulk_time_ += kBulkRoundDuration / sessions_.size();
       }
-      stale_witnesses_.pop_back();
+      send_update(state, *host, *session);
     }
   }
 }
 
-void HostSessions::clear_queues() {
-  queue_ = {};
-  unwitnessed_hosts_.clear();
-  stale_witnesses_.clear();
-}
-
-HostSessions::Sessions::iterator HostSessions::find_session(const FleetState& state,
-                                                            uint32_t address) {
-  return sessions_.find(state.inventory.find_host(address)->host.name());
-}
-
-void HostSessions::update_host(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
-                               uint32_t address) {
-  const std::string& name = state.inventory.find_host(address)->host.name();
-  for (const std::string& key : {name, get_agent_key(name)}) {
-    if (const auto entry = sessions_.find(key); entry != sessions_.end()) {
-      send_update(state, dirty_keys, entry->second);
-    }
+bool HostSessions::add_tables(const FleetState& state, const inventory::HostEntry& host,
+                              Session& session, schema::ControllerMessage& message) {
+  const schema::Hello& hello = session.stream->get_hello();
+  std::optional<inventory::TableEncoder::Update> update;
+  if (session.sent_revision != 0) {
+    update = encoder_->encode_update(host, session.sent_keys);
+  } else if (auto delta = can_resume(state, hello)
+                              ? encoder_->encode_resumption(host, hello.table_revision(),
+                                                            collect_vnis(hello), session.sent_keys)
+                              : std::nullopt) {
+    update = {*std::move(delta)};
+    message.mutable_resumption()->set_revision(hello.table_revision());
+    message.mutable_resumption()->set_history_id(hello.saved_assignment().revision_history_id());
+  } else {
+    update = {encoder_->encode_snapshot(host, session.sent_keys)};
   }
+  if (session.sent_revision == 0 && is_agent(hello)) {
+    update.value().encoding += encode_idle_networks(state.inventory, host, hello);
+  }
+  if (std::exchange(session.needs_revision, false) && !update) {
+    schema::TableUpdate header;
+    header.set_revision(state.inventory.get_revision());
+    update = {header.SerializeAsString(), /*changes_own_tables=*/false};
+  }
+  if (!update) {
+    return false;
+  }
+  // An unknown field is serialized verbatim, which avoids parsing the encoded tables.
+  *message.GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(
+      schema::ControllerMessage::kTablesFieldNumber) = std::move(update->encoding);
+  // Nothing waits for an update that only tells a witness of another host's revision.
+  if (update->changes_own_tables) {
+    session.sent_revision = state.inventory.get_revision();
+    update_lag(session);
+  }
+  return true;
 }
 
-void HostSessions::send_update(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
+void HostSessions::send_update(const FleetState& state, const inventory::HostEntry& host,
                                Session& session) {
   const schema::Hello& hello = session.stream->get_hello();
-  const std::string& name = hello.host_name();
   if (hello.agent_mode() == schema::AGENT_MODE_SINGLE_RUN && session.sent_revision != 0) {
     return;
   }
-  if (!is_current_process(state, session.stream->get_hello())) {
-    return session.stream->close({grpc::ABORTED, "the host was removed or has joined again"});
+  if (!is_current_process(state, hello)) {
+    return session.stream->close(kReplacedStatus);
   }
-  const inventory::HostEntry& host = *state.inventory.find_host(name);
-  if (!encoder_) {
-    encoder_.emplace(state.inventory);
-    encoder_revision_ = state.inventory.get_revision();
-  }
-  std::optional<std::string> tables;
-  if (state.lost_revision == 0 && session.sent_revision == 0) {
-    tables = encoder_.value().encode_snapshot(host, session.sent_keys);
-    if (is_agent(hello)) {
-      *tables += encode_idle_networks(state.inventory, host, hello);
-    }
-  } else if (state.lost_revision == 0) {
-    tables = encoder_.value().encode_delta(host, dirty_keys, session.sent_keys);
-  }
-  if (std::exchange(session.needs_revision, false) && !tables) {
-    schema::TableUpdate update;
-    update.set_revision(state.inventory.get_revision());
-    tables = update.SerializeAsString();
-  }
-
   schema::ControllerMessage message;
+  const bool has_tables = !are_tables_withheld_ && add_tables(state, host, session, message);
   if (!std::exchange(session.has_sent_version, true)) {
     message.set_software_version(OVERLAY_VERSION);
   }
   // A host of the previous generation lacks the new format, so it is never assigned more than
   // legacy.
-  if (auto assignment = protocol::convert_assignment(state.rollout.get_assignment(name),
-                                                     session.stream->get_hello().generation())) {
+  if (auto assignment = protocol::convert_assignment(
+          state.rollout.get_assignment(hello.host_name()), hello.generation())) {
     assignment->set_epoch_history_id(state.histories.find_epoch_id(assignment->epoch()));
     assignment->set_revision_history_id(
-        tables ? state.histories.find_revision_id(state.inventory.get_revision())
-               : session.sent_assignment.revision_history_id());
+        has_tables ? state.histories.find_revision_id(state.inventory.get_revision())
+                   : session.sent_assignment.revision_history_id());
     if (assignment->epoch() != session.sent_assignment.epoch() ||
         assignment->revision_history_id() != session.sent_assignment.revision_history_id()) {
       *message.mutable_assignment() = session.sent_assignment = *assignment;
     }
   }
-  if (tables) {
-    // An unknown field is serialized verbatim, which avoids parsing the encoded tables.
-    *message.GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(
-        schema::ControllerMessage::kTablesFieldNumber) = *std::move(tables);
-    // Nothing waits for an update that only tells a witness of another host's revision.
-    if (session.sent_revision == 0 || !dirty_keys.hosts.empty() ||
-        dirty_keys.affected_hosts.contains(host.host.address())) {
-      session.sent_revision = state.inventory.get_revision();
-      update_lag(session);
-    }
+  if (!are_tables_withheld_) {
+    message.set_answered_table_query(std::exchange(session.table_query, 0));
   }
   if (message.ByteSizeLong() != 0) {
     sender_.queue_message(session.stream, std::move(message));
@@ -517,8 +622,9 @@ void HostSessions::close_all(const grpc::Status& status) {
     sessions_.begin()->second.stream->close(status);
     erase_session(sessions_.begin());
   }
-  encoder_.reset();
-  clear_queues();
+  queue_ = {};
+  unwitnessed_hosts_.clear();
+  urgent_updates_.clear();
 }
 
 std::shared_ptr<HostStream> HostSessions::find_stream(const std::string& host_name) const {

@@ -15,18 +15,23 @@ class HostSessions {
  public:
   using Streams = std::vector<std::shared_ptr<HostStream>>;
 
-  explicit HostSessions(const HostDirectory& directory) : directory_(directory) {}
+  HostSessions(const FleetState& state, const HostDirectory& directory) : directory_(directory) {
+    on_state_reset(state);
+  }
 
   /// Takes the latest status of these hosts, or drops their closed sessions. Returns whether one
   /// has confirmed its assignment.
   bool collect_reports(const FleetState& state, const std::vector<std::string>& host_names);
   /// Call on every tick. Also collects every report.
   void close_silent_streams(const FleetState& state);
-  /// Call when an assignment or a process may have changed.
-  void on_hosts_changed() { needs_full_update_ = true; }
+  /// Call after `state` has applied `change`, which has touched `dirty_keys`.
+  void on_state_changed(const FleetState& state, const schema::StateChange& change,
+                        const inventory::DirtyKeys& dirty_keys);
+  /// Call when `state` is empty, before it is loaded. There must be no session.
+  void on_state_reset(const FleetState& state);
 
   /// Call once the decision that joined `stream` has committed.
-  void admit(std::shared_ptr<HostStream> stream, int64_t join_order);
+  void admit(const FleetState& state, std::shared_ptr<HostStream> stream, int64_t join_order);
 
   /// Records confirmations, and readbacks after a restore.
   void decide_reports(Decision& decision) const;
@@ -44,22 +49,15 @@ class HostSessions {
 
   /// By host name. The state must have been read from etcd after they arrived. send_updates()
   /// answers each once its host has been sent that state.
-  void add_table_queries(const std::map<std::string, uint64_t>& queries) {
-    for (const auto& [name, nonce] : queries) {
-      table_queries_[name] = nonce;
-    }
-  }
+  void add_table_queries(const FleetState& state, const std::map<std::string, uint64_t>& queries);
 
-  /// Takes `dirty_keys`, and starts to bring every host up to `state`, which must be committed.
-  void send_updates(const FleetState& state, inventory::DirtyKeys& dirty_keys);
-  /// True while send_updates() has further work even without dirty keys.
-  bool has_unsent_updates() const {
-    return !queue_.is_empty() || !unwitnessed_hosts_.empty() || !stale_witnesses_.empty();
-  }
+  /// Starts to bring every host up to `state`, which must be committed.
+  void send_updates(const FleetState& state);
+  /// True while send_updates() has further work.
+  bool has_unsent_updates() const { return !queue_.is_empty() || !unwitnessed_hosts_.empty(); }
   /// Call after send_updates().
   void publish_presence(store::EphemeralStore& ephemeral_store);
   void publish_telemetry(store::EphemeralStore& ephemeral_store);
-  /// Must be called before the state is replaced as a whole.
   void close_all(const grpc::Status& status);
 
   /// Thread-safe. Null if the host is not connected to this replica.
@@ -72,8 +70,12 @@ class HostSessions {
     uint64_t number = 0;
     schema::HostStatus status;
     schema::Assignment sent_assignment;
-    /// Of the last update that changed the host's own tables. 0: no snapshot has been sent.
+    /// Of the last update that changed the host's own tables. 0: no tables have been sent.
     uint64_t sent_revision = 0;
+    /// Of the last update with an urgent change, until `published_revision_` has reached it.
+    uint64_t urgent_revision = 0;
+    /// The HostMessage.table_query that the next message answers, or 0.
+    uint64_t table_query = 0;
     inventory::SentKeys sent_keys;
     /// The next update is sent even if it has nothing but the revision.
     bool needs_revision = false;
@@ -90,22 +92,25 @@ class HostSessions {
 
   bool collect_report(const FleetState& state, Sessions::iterator entry);
   void erase_session(Sessions::iterator entry);
-  Sessions::iterator find_session(const FleetState& state, uint32_t address);
+  /// Does nothing if the inventory lacks the host.
+  void queue_host(const FleetState& state, const std::string& host_name);
+  void queue_table_change(const FleetState& state, const inventory::DirtyKeys& dirty_keys);
+  /// Closes the host's sessions that are no longer current, and queues a new assignment.
+  void review_host(const FleetState& state, const std::string& host_name);
+  void queue_witnesses(const FleetState& state);
   /// Only a host that holds a revision can reveal that a restore has lost it.
-  void select_revision_holders();
+  void select_revision_holders(const FleetState& state);
   /// Whether any of `addresses` is connected to any replica.
   bool has_connected_host(const FleetState& state, const inventory::AddressSet& addresses) const;
+  /// Those of the host's overlayd and of its agents.
+  absl::InlinedVector<Session*, 2> find_sessions(const std::string& host_name);
   /// Encodes as many updates as `sender_` takes.
   void send_queued_updates(const FleetState& state);
-  bool is_queued(uint32_t address) const {
-    return queue_.get_dirty_keys().affected_hosts.contains(address);
-  }
-  void clear_queues();
-  void answer_table_queries();
-  void update_host(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
-                   uint32_t address);
-  void send_update(const FleetState& state, const inventory::DirtyKeys& dirty_keys,
-                   Session& session);
+  void send_update(const FleetState& state, const inventory::HostEntry& host, Session& session);
+  /// Sets the tables of `message`. Returns false if the host lacks nothing.
+  bool add_tables(const FleetState& state, const inventory::HostEntry& host, Session& session,
+                  schema::ControllerMessage& message);
+  void publish_revision(uint64_t revision);
   void update_lag(const Session& session);
   void mark_presence_dirty(const std::string& host_name);
 
@@ -116,23 +121,22 @@ class HostSessions {
   uint64_t session_count_ = 0;
   /// By session number.
   std::map<uint64_t, schema::LaggingHost> lagging_hosts_;
-  /// Hosts other than those of the dirty keys may need an update.
-  bool needs_full_update_ = true;
+  /// (revision, session key) of each update with an urgent change above `published_revision_`.
+  std::deque<std::pair<uint64_t, std::string>> urgent_updates_;
   /// The hosts that a revision affects are absent, or one has disconnected before saving it.
   bool needs_revision_holders_ = false;
+  bool are_tables_withheld_ = false;
   uint64_t published_revision_ = 0;
   /// The changes up to this revision have been passed to `queue_`.
   uint64_t queued_revision_ = 0;
   UpdateQueue queue_;
   UpdateSender sender_;
+  Clock::time_point next_bulk_time_;
   /// The hosts whose witnesses may lack their latest revision.
   inventory::AddressSet unwitnessed_hosts_;
-  std::vector<uint32_t> stale_witnesses_;
   Clock::time_point next_witness_time_;
-  /// Kept for one revision, so that hosts that join one after another share its cache.
-  std::optional<inventory::TableEncoder> encoder_;
-  uint64_t encoder_revision_ = 0;
-  std::map<std::string, uint64_t> table_queries_;
+  /// Never null.
+  std::unique_ptr<inventory::TableEncoder> encoder_;
   std::set<size_t> dirty_shards_;
   std::vector<std::string> departed_hosts_;
 };

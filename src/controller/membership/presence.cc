@@ -9,7 +9,8 @@ void set_revisions(HostProgress& progress, const schema::LaggingHost& report,
     if (report.sent_revision() == 0) {
       return 0;
     }
-    return revision < report.sent_revision() ? revision : published_revision;
+    return revision < report.sent_revision() ? revision
+                                             : std::max(published_revision, report.sent_revision());
   };
   progress.applied_revision = raise_revision(report.applied_revision());
   progress.saved_revision = raise_revision(report.saved_revision());

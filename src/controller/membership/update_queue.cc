@@ -1,45 +1,61 @@
 #include "controller/membership/update_queue.h"
 
+#include <utility>
+
 namespace overlay::controller {
 
-void UpdateQueue::push_changes(inventory::DirtyKeys dirty_keys, uint64_t base_revision) {
-  std::vector<uint32_t> addresses;
-  for (const uint32_t address : std::exchange(dirty_keys.affected_hosts, {})) {
-    if (dirty_keys_.affected_hosts.insert(address).second) {
-      addresses.push_back(address);
+void UpdateQueue::push_change(uint32_t address, uint64_t base_revision, bool is_urgent) {
+  if (!lacks_change(address)) {
+    push_host(address, kBulkChange);
+    hosts_.at(address).base_revision = base_revision;
+  }
+  if (is_urgent) {
+    push_host(address, kUrgentChange);
+  }
+}
+
+void UpdateQueue::push_host(uint32_t address, Reason reason) {
+  const auto [entry, is_new] = hosts_.try_emplace(address);
+  Host& host = entry->second;
+  if (is_new) {
+    host.number = ++host_count_;
+  }
+  if (!std::exchange(host.is_queued[reason], true)) {
+    queues_[reason].push_back({address, host.number});
+  }
+}
+
+std::optional<UpdateQueue::Turn> UpdateQueue::pop_turn(bool allows_bulk_change) {
+  for (size_t count = 0; count < kReasonCount; ++count) {
+    const auto reason = static_cast<Reason>(next_reason_++ % kReasonCount);
+    if (const Host* host = find_front(reason);
+        host != nullptr && (allows_bulk_change || reason != kBulkChange)) {
+      const Turn turn = {queues_[reason].front().address, host->is_queued[kUrgentChange], reason};
+      hosts_.erase(turn.address);
+      return turn;
     }
   }
-  batches_.push_back({base_revision, std::move(dirty_keys), std::move(addresses)});
-  dirty_keys_.networks.clear();
-  dirty_keys_.hosts.clear();
-  for (const Batch& batch : batches_) {
-    dirty_keys_.hosts.insert(batch.dirty_keys.hosts.begin(), batch.dirty_keys.hosts.end());
-    for (const auto& [vni, network] : batch.dirty_keys.networks) {
-      inventory::DirtyKeys::Network& merged = dirty_keys_.networks[vni];
-      merged.is_record_dirty |= network.is_record_dirty;
-      merged.macs.insert(network.macs.begin(), network.macs.end());
+  return std::nullopt;
+}
+
+bool UpdateQueue::lacks_change(uint32_t address) const {
+  const auto entry = hosts_.find(address);
+  return entry != hosts_.end() && entry->second.is_queued[kBulkChange];
+}
+
+std::optional<uint64_t> UpdateQueue::get_complete_revision() {
+  const Host* host = find_front(kBulkChange);
+  return host != nullptr ? std::optional(host->base_revision) : std::nullopt;
+}
+
+const UpdateQueue::Host* UpdateQueue::find_front(Reason reason) {
+  for (std::deque<Entry>& queue = queues_[reason]; !queue.empty(); queue.pop_front()) {
+    if (const auto entry = hosts_.find(queue.front().address);
+        entry != hosts_.end() && entry->second.number == queue.front().number) {
+      return &entry->second;
     }
   }
-  drop_finished_batches();
-}
-
-void UpdateQueue::pop_front() {
-  dirty_keys_.affected_hosts.erase(get_front());
-  batches_.front().addresses.pop_back();
-  drop_finished_batches();
-}
-
-std::optional<uint64_t> UpdateQueue::get_complete_revision() const {
-  return is_empty() ? std::nullopt : std::optional(batches_.front().base_revision);
-}
-
-void UpdateQueue::drop_finished_batches() {
-  while (!batches_.empty() && batches_.front().addresses.empty()) {
-    batches_.pop_front();
-  }
-  if (batches_.empty()) {
-    dirty_keys_ = {};
-  }
+  return nullptr;
 }
 
 }  // namespace overlay::controller

@@ -10,6 +10,12 @@ constexpr auto kBurstInterval = std::chrono::microseconds(2800);
 /// 16 ms of sending.
 constexpr size_t kMaxUnsentCount = 92;
 
+/// A snapshot takes as long to encode and to encrypt as many deltas.
+size_t get_weight(const schema::ControllerMessage& message) {
+  constexpr size_t kBytesPerMessage = size_t{64} << 10;
+  return 1 + message.ByteSizeLong() / kBytesPerMessage;
+}
+
 }  // namespace
 
 UpdateSender::UpdateSender() {
@@ -22,8 +28,8 @@ UpdateSender::UpdateSender() {
 void UpdateSender::queue_message(std::shared_ptr<HostStream> stream,
                                  schema::ControllerMessage message) {
   const size_t index = std::hash<std::string>()(stream->get_hello().host_name()) % workers_.size();
+  unsent_count_ += get_weight(message);
   workers_[index].queued.emplace_back(std::move(stream), std::move(message));
-  ++unsent_count_;
 }
 
 bool UpdateSender::has_capacity() const { return unsent_count_ < kMaxUnsentCount; }
@@ -52,8 +58,9 @@ void UpdateSender::send_until_stopped(Worker& worker, const std::stop_token& sto
       if (++sent_count % kBurstSize == 0) {
         std::this_thread::sleep_until(due_time += kBurstInterval);
       }
+      const size_t weight = get_weight(message);
       stream->send(std::move(message));
-      --unsent_count_;
+      unsent_count_ -= weight;
     }
     messages.clear();
     lock.lock();

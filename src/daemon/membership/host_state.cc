@@ -30,6 +30,12 @@ HostState::HostState(wire::Ipv4Address address, const std::optional<SavedState>&
 }
 
 bool HostState::is_stale(const schema::ControllerMessage& message) const {
+  if (const schema::Resumption& resumption = message.resumption();
+      message.has_resumption() &&
+      (!assignment_ || resumption.revision() != tables_.get_revision() ||
+       resumption.history_id() != assignment_->revision_history_id())) {
+    return true;
+  }
   return message.has_assignment() && assignment_ &&
          message.assignment().epoch() < assignment_->epoch();
 }
@@ -37,10 +43,16 @@ bool HostState::is_stale(const schema::ControllerMessage& message) const {
 HostState::Changes HostState::on_controller_message(const schema::ControllerMessage& message) {
   Changes changes;
   if (message.has_tables()) {
-    // Every stream starts with a snapshot, which for 1,000 peers stops a worker for 2 ms.
-    if (!tables_.is_repeated_by(message.tables())) {
+    if (message.has_resumption()) {
+      resumed_update_ = tables_.apply_resumption(message.tables());
+      changes.tables = &resumed_update_;
+    } else if (!tables_.is_repeated_by(message.tables())) {
+      // A snapshot of 1,000 peers stops a worker for 2 ms.
       changes.tables = &message.tables();
       tables_.apply_update(message.tables());
+    }
+    if (changes.tables != nullptr) {
+      record_unsaved_update(*changes.tables);
     }
     ++version_;
     if (message.tables().is_snapshot()) {
@@ -65,6 +77,16 @@ void HostState::forget_revisions() {
   }
 }
 
+void HostState::record_unsaved_update(const schema::TableUpdate& update) {
+  // Bounds the memory while the disk hangs.
+  constexpr size_t kMaxUpdateCount = 256;
+  if (unsaved_updates_ && !update.is_snapshot() && unsaved_updates_->size() < kMaxUpdateCount) {
+    unsaved_updates_->push_back(update);
+  } else {
+    unsaved_updates_.reset();
+  }
+}
+
 void HostState::on_engine_report(const EngineReport& report) {
   report_ = report;
   version_ += tables_.set_retired_moves(report.moves) ? 1 : 0;
@@ -74,13 +96,19 @@ void HostState::on_engine_report(const EngineReport& report) {
   }
 }
 
-std::optional<SavedState> HostState::start_save() {
+std::optional<SavedState> HostState::start_save(bool allows_delta) {
   if (pending_save_ || finished_save_.version == version_ || !assignment_ || !tables_.is_loaded()) {
     return std::nullopt;
   }
   pending_save_ = Save{version_, tables_.get_revision()};
   taken_version_ = version_;
-  return SavedState{*assignment_, tables_.make_snapshot()};
+  auto updates = std::exchange(unsaved_updates_, std::vector<schema::TableUpdate>());
+  if (!allows_delta || !updates) {
+    return SavedState{*assignment_, tables_.make_snapshot()};
+  }
+  SavedState delta = {.assignment = *assignment_, .updates = std::move(updates)};
+  tables_.add_retired_moves(delta.tables);
+  return delta;
 }
 
 std::optional<SavedState> HostState::take_unsaved_state() {
@@ -93,6 +121,8 @@ std::optional<SavedState> HostState::take_unsaved_state() {
 void HostState::on_save_finished(const std::string& error) {
   if (error.empty()) {
     finished_save_ = pending_save_.value();
+  } else {
+    unsaved_updates_.reset();
   }
   pending_save_.reset();
   save_error_ = error;
@@ -104,6 +134,7 @@ bool HostState::is_waiting_for_engine() const {
 
 void HostState::fill_hello(schema::Hello& hello) const {
   hello.set_table_revision(tables_.get_revision());
+  hello.set_can_resume(true);
   schema::ArmedMoves& armed_moves = *hello.mutable_armed_moves();
   for (const auto& [key, vm] : tables_.get_vms()) {
     if (vm.next_host_address() != 0) {

@@ -24,8 +24,10 @@ namespace overlay::daemon {
 
 struct SavedState {
   schema::Assignment assignment;
-  /// A snapshot.
+  /// A snapshot or, with `updates`, only its retired_moves.
   schema::TableUpdate tables;
+  /// Present in a delta: the changes since the last save that start_save() returned.
+  std::optional<std::vector<schema::TableUpdate>> updates = std::nullopt;
 };
 
 /// `copy` is the one in the runtime directory. It counts only beside a state file that is no newer.
@@ -46,7 +48,8 @@ std::optional<std::string> find_build_conflict(wire::FormatSet build_formats,
 
 class HostState {
  public:
-  /// The parts of a controller message that the engines need, tables first. They point into it.
+  /// The parts of a controller message that the engines need, tables first. They are valid
+  /// as long as it is, and until the next message.
   struct Changes {
     const schema::TableUpdate* tables = nullptr;
     const schema::Assignment* assignment = nullptr;
@@ -58,15 +61,18 @@ class HostState {
   wire::Ipv4Address get_address() const { return address_; }
 
   /// True if the message's assignment is older than one that this host has already seen, as from a
-  /// lagging replica or a restored store.
+  /// lagging replica or a restored store, or if it resumes from tables that have been replaced.
   bool is_stale(const schema::ControllerMessage& message) const;
   Changes on_controller_message(const schema::ControllerMessage& message);
   void on_engine_report(const EngineReport& report);
 
   /// For a state from the previous process, which may not have saved all of it.
-  void mark_unsaved() { ++version_; }
+  void mark_unsaved() {
+    ++version_;
+    unsaved_updates_.reset();
+  }
   /// Returns what to write, unless a save is in progress or nothing is unsaved.
-  std::optional<SavedState> start_save();
+  std::optional<SavedState> start_save(bool allows_delta = false);
   /// `error` is empty on success. After a failure, start_save() returns the state again.
   void on_save_finished(const std::string& error);
   /// While a save is in progress: returns the state if it is newer than that and the last result.
@@ -93,9 +99,12 @@ class HostState {
   };
 
   void forget_revisions();
+  void record_unsaved_update(const schema::TableUpdate& update);
 
   wire::Ipv4Address address_;
   TableSet tables_;
+  /// The last delta of a schema::Resumption, as the engines need it.
+  schema::TableUpdate resumed_update_;
   std::optional<schema::Assignment> assignment_;
   /// Counts changes. Revisions cannot serve: a restored store repeats them.
   uint64_t version_ = 0;
@@ -103,6 +112,8 @@ class HostState {
   uint64_t assignment_version_ = 0;
   /// The version that start_save() or take_unsaved_state() last returned.
   uint64_t taken_version_ = 0;
+  /// The changes to `tables_` since start_save(). Empty if the next save must be a snapshot.
+  std::optional<std::vector<schema::TableUpdate>> unsaved_updates_;
   Save finished_save_;
   std::optional<Save> pending_save_;
   std::string save_error_;

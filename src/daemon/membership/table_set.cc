@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 
 #include "wire/udp_port.h"
 
@@ -42,6 +43,39 @@ void TableSet::apply_update(const schema::TableUpdate& update) {
   }
 }
 
+schema::TableUpdate TableSet::apply_resumption(schema::TableUpdate update) {
+  for (const uint32_t vni : update.removed_networks()) {
+    for (auto vm = vms_.lower_bound({vni, 0}); vm != vms_.end() && vm->first.first == vni; ++vm) {
+      schema::VmKey& key = *update.add_removed_vms();
+      key.set_vni(vni);
+      key.set_mac(vm->first.second);
+    }
+  }
+  apply_update(update);
+  // The update has the record of this host, which may have neither a VM nor a witness.
+  std::set<uint32_t> addresses;
+  for (const schema::Host& host : update.hosts()) {
+    addresses.insert(host.address());
+  }
+  for (const schema::Witness& witness : witness_list_.witnesses()) {
+    addresses.insert(witness.address());
+  }
+  for (const auto& [identifier, vm] : vms_) {
+    addresses.insert({vm.host_address(), vm.next_host_address(), vm.previous_host_address()});
+    addresses.insert(vm.former_host_addresses().begin(), vm.former_host_addresses().end());
+    addresses.insert(vm.relay_host_addresses().begin(), vm.relay_host_addresses().end());
+  }
+  for (const auto& [address, host] : hosts_) {
+    if (!addresses.contains(address)) {
+      update.add_removed_hosts(address);
+    }
+  }
+  for (const uint32_t address : update.removed_hosts()) {
+    hosts_.erase(address);
+  }
+  return update;
+}
+
 schema::TableUpdate TableSet::make_snapshot() const {
   schema::TableUpdate snapshot;
   snapshot.set_revision(revision_);
@@ -56,10 +90,14 @@ schema::TableUpdate TableSet::make_snapshot() const {
   for (const auto& [identifier, vm] : vms_) {
     *snapshot.add_vms() = vm;
   }
-  for (const auto& [identifier, move] : retired_moves_) {
-    *snapshot.add_retired_moves() = move;
-  }
+  add_retired_moves(snapshot);
   return snapshot;
+}
+
+void TableSet::add_retired_moves(schema::TableUpdate& update) const {
+  for (const auto& [identifier, move] : retired_moves_) {
+    *update.add_retired_moves() = move;
+  }
 }
 
 bool TableSet::set_retired_moves(const std::vector<schema::MoveReport>& reports) {

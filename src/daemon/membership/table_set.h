@@ -15,7 +15,11 @@ class TableSet {
   using VmIdentifier = std::pair<uint32_t, uint64_t>;
 
   void apply_update(const schema::TableUpdate& update);
+  /// Applies the delta of a schema::Resumption. Returns it as an ordinary delta, with the removals
+  /// that it implies.
+  schema::TableUpdate apply_resumption(schema::TableUpdate update);
   schema::TableUpdate make_snapshot() const;
+  void add_retired_moves(schema::TableUpdate& update) const;
   /// True if `update` is a snapshot that would change nothing.
   bool is_repeated_by(const schema::TableUpdate& update) const;
 
