@@ -504,7 +504,7 @@ void Daemon::on_stream_closed(const std::string& endpoint, const grpc::Status& s
     host_.data_plane->run_on_workers([](Worker& worker) { set_has_controller(worker, false); });
   }
   controller_endpoint_.clear();
-  // The next stream starts with a snapshot and the assignment.
+  // The next stream starts with what the host lacks, and the assignment.
   controller_messages_.clear();
   commands_.cancel_commands();
   become_live_if_allowed();
@@ -530,9 +530,10 @@ void Daemon::handle_controller_messages() {
 void Daemon::handle_controller_message(const schema::ControllerMessage& message) {
   const schema::Assignment& assignment = message.assignment();
   if (host_.state.is_stale(message) || !schema::Stage_IsValid(assignment.stage())) {
-    spdlog::warn("leaving controller {}: its assignment (epoch {}, stage {}) is stale or unknown",
-                 std::exchange(controller_endpoint_, {}), assignment.epoch(),
-                 int{assignment.stage()});
+    spdlog::warn(
+        "leaving controller {}: its assignment (epoch {}, stage {}) is stale or unknown, or its "
+        "delta is for other tables",
+        std::exchange(controller_endpoint_, {}), assignment.epoch(), int{assignment.stage()});
     controller_.close_stream();
     return;
   }
@@ -588,7 +589,7 @@ void Daemon::start_save() {
   if (handover_.is_active() || (!host_.data_plane && table_source_ == TableSource::kEarlierBoot)) {
     return;
   }
-  if (std::optional<SavedState> state = host_.state.start_save()) {
+  if (std::optional<SavedState> state = host_.state.start_save(state_file_.can_append())) {
     state_file_.start_save(*std::move(state), provisional_tables_.is_provisional(),
                            [this](const std::string& error) {
                              loop_.post_task([this, error] { on_save_finished(error); });

@@ -7,34 +7,34 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
-#include <xxhash.h>
 
 #include "common/file.h"
 #include "common/system_error.h"
+#include "daemon/membership/state_log.h"
 #include "daemon/state.pb.h"
 #include "protocol/generation.h"
 
 namespace overlay::daemon {
 namespace {
 
-constexpr std::string_view kMagic = "OVLSTATE";
-constexpr uint32_t kVersion = 1;
-constexpr size_t kVersionOffset = 8;
-constexpr size_t kChecksumOffset = 12;
-constexpr size_t kHeaderSize = 20;
+/// A smaller snapshot fits one block, so an append would write no less.
+constexpr size_t kMinAppendedSnapshotSize = 4096;
 
-uint64_t compute_checksum(std::string_view content) {
-  return XXH3_64bits(content.data() + kHeaderSize, content.size() - kHeaderSize);
-}
-
-std::string encode_record(const StateRecord& record) {
-  std::string content(kMagic);
-  content.resize(kHeaderSize);
-  record.AppendToString(&content);
-  auto* header = reinterpret_cast<uint8_t*>(content.data());
-  wire::store_big_endian(header + kVersionOffset, kVersion);
-  wire::store_big_endian(header + kChecksumOffset, compute_checksum(content));
-  return content;
+SavedState replay_record(StateRecord record) {
+  SavedState state = {record.assignment(), std::move(*record.mutable_tables())};
+  if (record.deltas().empty()) {
+    return state;
+  }
+  TableSet tables;
+  tables.apply_update(state.tables);
+  for (const StateDelta& delta : record.deltas()) {
+    for (const schema::TableUpdate& update : delta.updates()) {
+      tables.apply_update(update);
+    }
+  }
+  state.tables = tables.make_snapshot();
+  *state.tables.mutable_retired_moves() = record.deltas().rbegin()->retired_moves();
+  return state;
 }
 
 /// Makes the entries of new directories durable as well.
@@ -46,16 +46,16 @@ void create_directories_durably(const std::filesystem::path& directory) {
   }
 }
 
-void write_durably(const std::filesystem::path& path, std::string_view content) {
+void write_durably(const std::filesystem::path& path, std::string_view payload) {
   create_directories_durably(path.parent_path());
-  common::write_file_atomically(path, content, 0600, common::Durability::kFsync);
+  write_state_log(path, payload, common::Durability::kFsync);
 }
 
 /// Runs `overlayd write-state`, which inherits `lock`. Returns false after any failure.
-bool write_in_child_process(std::string path, std::string_view content, int lock) {
+bool write_in_child_process(std::string path, std::string_view payload, int lock) {
   const common::FileDescriptor input =
       common::check_descriptor(::memfd_create("state", MFD_CLOEXEC), "memfd_create");
-  common::write_all(input.get(), content, "the state's memory file");
+  common::write_all(input.get(), payload, "the state's memory file");
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
@@ -84,24 +84,17 @@ void write_state_from_standard_input(const std::filesystem::path& path) {
 }
 
 StateRecord StateFile::decode_record(std::string_view content) const {
-  if (content.size() < kHeaderSize || !content.starts_with(kMagic)) {
-    throw std::runtime_error("it has no valid header");
-  }
-  const auto* header = reinterpret_cast<const uint8_t*>(content.data());
-  if (const auto version = wire::load_big_endian<uint32_t>(header + kVersionOffset);
-      version != kVersion) {
-    throw std::runtime_error(fmt::format("its version is {}, expected {}", version, kVersion));
-  }
   StateRecord record;
-  if (wire::load_big_endian<uint64_t>(header + kChecksumOffset) != compute_checksum(content) ||
-      !record.ParseFromArray(header + kHeaderSize, content.size() - kHeaderSize)) {
-    throw std::runtime_error("its checksum does not match");
+  if (const std::string_view payload = decode_state_log(content);
+      !record.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    throw std::runtime_error("its payload is invalid");
   }
   if (record.host_name() != config_.name || record.address() != config_.uplink.address) {
     throw std::runtime_error(fmt::format("it belongs to host '{}' at {}", record.host_name(),
                                          common::format_ipv4(record.address())));
   }
-  *record.mutable_assignment() = protocol::require_own_generation(record.assignment());
+  *record.mutable_assignment() = protocol::require_own_generation(
+      record.deltas().empty() ? record.assignment() : record.deltas().rbegin()->assignment());
   return record;
 }
 
@@ -121,7 +114,7 @@ std::optional<SavedState> StateFile::load_file(const std::filesystem::path& path
   if (!record) {
     return std::nullopt;
   }
-  return SavedState{record->assignment(), std::move(*record->mutable_tables())};
+  return replay_record(*std::move(record));
 }
 
 StateFile::CopyStatus StateFile::read_copy_status() const {
@@ -156,39 +149,53 @@ void StateFile::remove_copy() {
   std::filesystem::remove(get_copy_path());
 }
 
-StateRecord StateFile::make_record(SavedState state, bool is_provisional) const {
+// Concatenated encodings are a valid encoding of the merged message, so a delta is a record too.
+StateRecord StateFile::make_record(SavedState state) const {
   StateRecord record;
+  if (state.updates) {
+    StateDelta& delta = *record.add_deltas();
+    *delta.mutable_assignment() = std::move(state.assignment);
+    *delta.mutable_retired_moves() = state.tables.retired_moves();
+    for (schema::TableUpdate& update : *state.updates) {
+      *delta.add_updates() = std::move(update);
+    }
+    return record;
+  }
   record.set_host_name(config_.name);
   record.set_address(config_.uplink.address);
   *record.mutable_assignment() = std::move(state.assignment);
   *record.mutable_tables() = std::move(state.tables);
-  record.set_is_provisional(is_provisional);
   return record;
 }
 
-void StateFile::write_copy(std::string_view content, uint64_t sequence) {
+void StateFile::write_copy(std::string payload, bool is_provisional, uint64_t sequence) {
+  StateRecord mark;
+  mark.set_is_provisional(is_provisional);
+  mark.AppendToString(&payload);
   const std::scoped_lock lock(copy_mutex_);
   if (sequence < copy_sequence_) {
     return;
   }
   copy_sequence_ = sequence;
   try {
-    common::write_file_atomically(get_copy_path(), content, 0600, common::Durability::kPageCache);
+    write_state_log(get_copy_path(), payload, common::Durability::kPageCache);
     missing_copy_size_ = 0;
   } catch (const std::system_error& error) {
     spdlog::warn("cannot keep a copy of the state: {}", error.what());
     ::unlink(get_copy_path().c_str());
-    missing_copy_size_ = content.size();
+    missing_copy_size_ = payload.size();
   }
 }
 
-void StateFile::write_files(StateRecord record, uint64_t sequence) {
-  std::string content = encode_record(record);
-  write_copy(content, sequence);
-  if (record.is_provisional()) {
-    record.clear_is_provisional();
-    content = encode_record(record);
+void StateFile::write_files(const StateRecord& record, bool is_provisional, uint64_t sequence) {
+  if (record.deltas().empty()) {
+    payload_ = record.SerializeAsString();
+    snapshot_size_ = payload_.size();
+  } else {
+    record.AppendToString(&payload_);
   }
+  can_append_ = snapshot_size_ >= kMinAppendedSnapshotSize && payload_.size() < 2 * snapshot_size_;
+  write_copy(payload_, is_provisional, sequence);
   // A thread that waits for a hung disk outlives its process. This one therefore has a descriptor
   // table of its own, so that it keeps no socket open, and a lock that delays later processes'
   // saves.
@@ -202,33 +209,33 @@ void StateFile::write_files(StateRecord record, uint64_t sequence) {
     // The thread also keeps the address space, whose ring mappings keep AF_XDP sockets bound. If
     // the child fails, the write here throws the cause.
     if (!std::holds_alternative<io::XdpUplinkConfig>(config_.uplink.device) ||
-        !write_in_child_process(get_path(), content, lock.get())) {
-      write_durably(get_path(), content);
+        !write_in_child_process(get_path(), payload_, lock.get())) {
+      write_durably(get_path(), payload_);
     }
   }).get();
 }
 
 void StateFile::save_copy(SavedState state, bool is_provisional) {
-  write_copy(encode_record(make_record(std::move(state), is_provisional)), ++sequence_);
+  write_copy(make_record(std::move(state)).SerializeAsString(), is_provisional, ++sequence_);
 }
 
 void StateFile::save_state(SavedState state) {
-  write_files(make_record(std::move(state), /*is_provisional=*/false), ++sequence_);
+  write_files(make_record(std::move(state)), /*is_provisional=*/false, ++sequence_);
 }
 
 void StateFile::start_save(SavedState state, bool is_provisional,
                            std::function<void(const std::string&)> on_finished) {
-  pending_save_ = std::async(
-      std::launch::async, [this, record = make_record(std::move(state), is_provisional),
-                           sequence = ++sequence_, on_finished = std::move(on_finished)]() mutable {
-        std::string error;
-        try {
-          write_files(std::move(record), sequence);
-        } catch (const std::system_error& cause) {
-          error = fmt::format("cannot save the state: {}", cause.what());
-        }
-        on_finished(error);
-      });
+  pending_save_ = std::async(std::launch::async,
+                             [this, record = make_record(std::move(state)), is_provisional,
+                              sequence = ++sequence_, on_finished = std::move(on_finished)] {
+                               std::string error;
+                               try {
+                                 write_files(record, is_provisional, sequence);
+                               } catch (const std::system_error& cause) {
+                                 error = fmt::format("cannot save the state: {}", cause.what());
+                               }
+                               on_finished(error);
+                             });
 }
 
 }  // namespace overlay::daemon

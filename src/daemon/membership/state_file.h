@@ -1,5 +1,6 @@
-// STATE_DIRECTORY/state: an 8-byte magic, a 32-bit version and the XXH3-64 of the payload, both
-// big-endian, then the payload, a StateRecord.
+// STATE_DIRECTORY/state holds a StateRecord, in the format of state_log.h: a snapshot, to which
+// each later save appends a StateDelta. Once those are as large as the snapshot, a new one replaces
+// all.
 //
 // RUNTIME_DIRECTORY/state-copy is written first, in the same format. It confirms nothing, but gives
 // a restart within one boot the newest state even if the disk is full or has been rolled back.
@@ -36,7 +37,9 @@ class StateFile {
   bool can_repair_copy() const;
   /// A save in progress does not write it again.
   void remove_copy();
-  /// Writes only the copy, for as long as a save waits for the disk.
+  /// True if the next save may be a delta.
+  bool can_append() const { return can_append_; }
+  /// Writes only the copy, for as long as a save waits for the disk. `state` must be a snapshot.
   void save_copy(SavedState state, bool is_provisional);
   /// Returns once the state is durable. Throws std::system_error.
   void save_state(SavedState state);
@@ -50,12 +53,16 @@ class StateFile {
   std::optional<StateRecord> load_record(const std::filesystem::path& path) const;
   std::optional<SavedState> load_file(const std::filesystem::path& path) const;
   StateRecord decode_record(std::string_view content) const;
-  StateRecord make_record(SavedState state, bool is_provisional) const;
+  StateRecord make_record(SavedState state) const;
   /// Does nothing if a state with a higher `sequence` has been written.
-  void write_copy(std::string_view content, uint64_t sequence);
-  void write_files(StateRecord record, uint64_t sequence);
+  void write_copy(std::string payload, bool is_provisional, uint64_t sequence);
+  void write_files(const StateRecord& record, bool is_provisional, uint64_t sequence);
 
   const Config& config_;
+  /// Of the last save, and the size of its snapshot. Both belong to the save in progress.
+  std::string payload_;
+  size_t snapshot_size_ = 0;
+  std::atomic<bool> can_append_ = false;
   /// 0 if the copy was written.
   std::atomic<size_t> missing_copy_size_ = 0;
   /// Counts the states that were passed in.
