@@ -39,6 +39,7 @@ struct Options {
   WorkloadOptions workload{
       .seed = 1, .flow_count = 50000, .peer_count = 2, .window = 1024, .frame_sizes = {64}};
   bool use_hugepages = false;
+  bool has_only_geneve_peers = false;
   bool searches_loss_free_rate = false;
 };
 
@@ -77,7 +78,8 @@ class Generator {
       uplinks_[index].device =
           open_device(options.uplinks[index], {std::bit_ceil(2 * window), options.use_hugepages});
       devices_.push_back(uplinks_[index].device.get());
-      mirrors_.emplace_back(uplinks_, index, key, request_digests_);
+      mirrors_.emplace_back(uplinks_, index, key, request_digests_).has_only_geneve_peers =
+          options.has_only_geneve_peers;
     }
     const size_t group_count = std::min<size_t>(options.guest_thread_count, options.guests.size());
     WorkloadOptions workload = options.workload;
@@ -281,6 +283,7 @@ void add_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(64, 16384));
   app.add_option("--sizes", options.workload.frame_sizes)->check(CLI::Range(60, 1514));
   app.add_flag("--open-loop", options.searches_loss_free_rate, "Search for the loss-free rate");
+  app.add_flag("--only-geneve-peers", options.has_only_geneve_peers, "Not every other peer");
   app.add_flag("--hugepages", options.use_hugepages);
 }
 

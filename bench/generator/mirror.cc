@@ -149,7 +149,7 @@ void Mirror::reflect_control_message(uint32_t peer_index, wire::MutableBytes fra
   } else {
     request_digests_.digests[request] = get_digests(peer_index);
   }
-  if (wire::is_reply(message->type) && !is_geneve_peer(peer_index)) {
+  if (wire::is_reply(message->type) && !has_only_geneve_peers && !is_geneve_peer(peer_index)) {
     // This peer answers as a host at the legacy stage does.
     message->offered_formats = message->open_formats = wire::to_set(wire::kVxlan);
     message->is_granted &= message->format == wire::kVxlan;

@@ -49,6 +49,9 @@ class alignas(128) Mirror {
 
   void reflect_packets();
 
+  /// Otherwise only those of is_geneve_peer() accept Geneve.
+  bool has_only_geneve_peers = false;
+
   std::array<SharedCounter, wire::kFormatCount> frame_counts;
   SharedCounter control_count;
   /// Packets with a wrong outer header, VNI or tag option, and unauthentic control messages.

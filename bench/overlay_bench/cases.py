@@ -17,12 +17,21 @@ class Setup:
     frame_sizes: tuple[int, ...] = (64,)
     vm_count: int = 2
     peer_count: int = 2
+    # The host is at `switched`, and every other peer of the mirror accepts Geneve.
     is_mixed: bool = True
+    # With `is_mixed`: all peers of the mirror do.
+    has_only_geneve_peers: bool = False
+    # iptables filters the host's input and, through br_netfilter, the bridges' frames.
+    has_firewall: bool = False
+    # The uplink between two hosts segments like a NIC, and its receiver runs GRO.
+    has_wire_uplink: bool = False
     worker_count: int = 1
     guest_thread_count: int = 2
     # See generator/cpu_placement.h.
     uses_nearest_cpus: bool = True
-    workload: Literal["frames", "tcp", "ping"] = "frames"
+    workload: Literal["frames", "tcp", "ping", "stall"] = "frames"
+    # What happens to both hosts during the workload "stall".
+    event: Literal["switch", "adoption", "handover", None] = None
     # A constant rate, at which only the forwarding process is charged. 0 saturates the switch.
     offered_fps: int = 0
     # For TCP: the guests' own CPU time is charged too.
@@ -71,6 +80,31 @@ def _compare_with_copy_limit(name: str, ours: Setup) -> Case:
     return Case(name, "copy limit", ours, ours.replace(switch="copy-limit", is_mixed=False))
 
 
+def _list_adopted_variants(frames: Setup, wide_frames: Setup, tcp: Setup) -> list[Case]:
+    """Two hosts use Geneve with tags unless a name ends in -vxlan."""
+    streams = tcp.replace(vm_count=8)
+    wire = tcp.replace(has_wire_uplink=True)
+    stall = tcp.replace(workload="stall")
+    setups = {
+        "adopted-64-geneve": frames.replace(has_only_geneve_peers=True),
+        "adopted-64-vxlan": frames.replace(is_mixed=False),
+        "adopted-64-firewall": frames.replace(has_firewall=True),
+        "adopted-400-peers-geneve": wide_frames.replace(has_only_geneve_peers=True),
+        "adopted-400-peers-vxlan": wide_frames.replace(is_mixed=False),
+        "adopted-400-peers-firewall": wide_frames.replace(has_firewall=True),
+        "adopted-tcp-vxlan": tcp.replace(is_mixed=False),
+        "adopted-tcp-firewall": tcp.replace(has_firewall=True),
+        "adopted-tcp-wire": wire,
+        "adopted-tcp-wire-vxlan": wire.replace(is_mixed=False),
+        "adopted-tcp-8-streams-vxlan": streams.replace(is_mixed=False),
+        "adopted-tcp-8-streams-wire": streams.replace(has_wire_uplink=True),
+        "adopted-ping-vxlan": tcp.replace(workload="ping", is_mixed=False),
+        "adopted-stall-switch": stall.replace(event="switch", is_mixed=False),
+        "adopted-stall-adoption": stall.replace(event="adoption", is_mixed=False),
+        "adopted-stall-handover": stall.replace(event="handover")}
+    return [_compare_with_kernel(name, setup) for name, setup in setups.items()]
+
+
 def list_cases(has_vpp: bool = False) -> list[Case]:
     small = Setup()
     mix = small.replace(frame_sizes=SIZE_MIX)
@@ -83,6 +117,7 @@ def list_cases(has_vpp: bool = False) -> list[Case]:
     parallel = small.replace(vm_count=8, peer_count=8, guest_thread_count=8,
                              uses_nearest_cpus=False)
     adopted = small.replace(uplink="udp", port="adopted")
+    adopted_wide = wide.replace(uplink="udp", port="adopted")
     tcp = adopted.replace(workload="tcp", vm_count=1)
     vhost_tcp = tcp.replace(port="vhost-user", counts_guest_time=False)
     light = wide.replace(offered_fps=7500, min_warm_up_s=3)
@@ -93,10 +128,11 @@ def list_cases(has_vpp: bool = False) -> list[Case]:
         compare_with_userspace("vhost-1400", large),
         compare_with_userspace("vhost-400-peers", wide),
         _compare_with_kernel("adopted-64", adopted),
-        _compare_with_kernel("adopted-400-peers", wide.replace(uplink="udp", port="adopted")),
+        _compare_with_kernel("adopted-400-peers", adopted_wide),
         _compare_with_kernel("adopted-tcp", tcp),
         _compare_with_kernel("adopted-tcp-8-streams", tcp.replace(vm_count=8)),
         _compare_with_kernel("adopted-ping", tcp.replace(workload="ping")),
+        *_list_adopted_variants(adopted, adopted_wide, tcp),
         _compare_with_kernel("vhost-tcp", vhost_tcp),
         _compare_with_kernel("vhost-tcp-af-xdp", vhost_tcp.replace(uplink="af-xdp")),
         _compare_with_copy_limit("roofline-64", small),

@@ -19,14 +19,15 @@ from overlay_lab.errors import LabError
 
 from .cases import Case, Setup, list_cases
 from .frame_rate import measure_frame_rate
-from .linux_guests import measure_round_trip, measure_tcp_streams
+from .linux_guests import measure_round_trip, measure_stall, measure_tcp_streams
 from .trial import Measurement, Settings, Trial
 
 HUGEPAGE_COUNT_PATH = Path("/proc/sys/vm/nr_hugepages")
 # 2 MiB pages for Open vSwitch's memory pools and the generator's rings.
 HUGEPAGE_COUNT = 1024
 SETUP_TIMEOUT_S = 90
-WORKLOADS = {"frames": measure_frame_rate, "tcp": measure_tcp_streams, "ping": measure_round_trip}
+WORKLOADS = {"frames": measure_frame_rate, "tcp": measure_tcp_streams, "ping": measure_round_trip,
+             "stall": measure_stall}
 
 
 def _parse_arguments(root_directory: Path) -> argparse.Namespace:
@@ -38,6 +39,7 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
     parser.add_argument("--case", action="append", metavar="NAME",
                         choices=[case.name for case in list_cases()],
                         help="run only this case; may be repeated. Names: %(choices)s")
+    parser.add_argument("--prefix", default="", help="run only the cases whose names begin so")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each side (%(default)s)")
     parser.add_argument("--seconds", type=float, help="length of a run (2, or 1 with --quick)")
     parser.add_argument("--window", type=int, default=1024,
@@ -69,6 +71,8 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
         for name in ("bench-generator", "overlayd", "overlay-controller", "overlayctl"):
             if not (directory / name).exists():
                 parser.error(f"{directory / name} does not exist; run make first")
+    if not any(_select_cases(arguments)):
+        parser.error(f"no selected case begins with {arguments.prefix}")
     if arguments.vpp and not (arguments.vpp / "bin" / "vpp").exists():
         parser.error(f"{arguments.vpp / 'bin' / 'vpp'} does not exist")
     if arguments.report and not arguments.report.resolve().parent.is_dir():
@@ -78,7 +82,8 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
 
 def _select_cases(arguments: argparse.Namespace) -> Iterator[Case]:
     cases = [case for case in list_cases(has_vpp=arguments.vpp is not None)
-             if case.name in (arguments.case or [case.name])]
+             if case.name in (arguments.case or [case.name])
+             and case.name.startswith(arguments.prefix)]
     for case in cases[:1] if arguments.quick else cases:
         if arguments.baseline:
             yield Case(case.name, "baseline", case.ours, case.ours.replace(is_baseline=True))
@@ -111,6 +116,10 @@ def _format_run(run: Measurement) -> str:
     details = run.details
     if "round_trip_ms" in details:
         return f"{details['round_trip_ms']:.3f} ms"
+    if "longest_stall_ms" in details:
+        return (f"longest stall {details['longest_stall_ms']:.1f} ms at "
+                f"{details['bits_per_second'] / 1e9:.1f} Gbit/s, {details['retransmits']:.0f} "
+                f"retransmissions, {details['retransmission_timeouts']:.0f} timeouts")
     notes = [f"{run.fps / 1e6:.3f} M on {run.core_count:.3f} cores"]
     if "bits_per_second" in details:
         notes.append(f"{details['bits_per_second'] / 1e9:.1f} Gbit/s")

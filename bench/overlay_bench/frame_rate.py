@@ -6,6 +6,7 @@ from pathlib import Path
 
 from overlay_lab.errors import LabError
 
+from .cases import Setup
 from .kernel_switch import start_kernel_vxlan
 from .overlay_switch import start_overlayd
 from .ovs_switch import start_ovs
@@ -44,18 +45,19 @@ def _list_generator_arguments(trial: Trial, attachments: Attachments) -> list[st
         "--warm-up-seconds": [max(settings.seconds / 3, setup.min_warm_up_s)]}
     return [trial.get_program("bench-generator"), *attachments.options,
             *(["--hugepages"] if settings.uses_hugepages else []),
+            *(["--only-geneve-peers"] if setup.has_only_geneve_peers else []),
             *(["--open-loop"] if settings.searches_loss_free_rate else []),
             *(str(word) for name, values in options.items() if values for word in (name, *values))]
 
 
-def check_sample(sample: dict[str, float], is_mixed: bool) -> None:
+def check_sample(sample: dict[str, float], setup: Setup) -> None:
     """Raises LabError unless every frame returned intact and in the intended formats."""
     if sample["lost_frames"] or sample["invalid_frames"] or not sample["received_frames"]:
         raise LabError(f"{sample['received_frames']:.0f} frames returned, "
                        f"{sample['lost_frames']:.0f} were lost and "
                        f"{sample['invalid_frames']:.0f} were invalid")
     share = sample["geneve_frames"] / (sample["geneve_frames"] + sample["vxlan_frames"])
-    expected_share = 0.5 if is_mixed else 0
+    expected_share = 0 if not setup.is_mixed else 1 if setup.has_only_geneve_peers else 0.5
     if abs(share - expected_share) > FORMAT_SHARE_TOLERANCE:
         raise LabError(f"{share:.1%} of the frames were Geneve, expected {expected_share:.0%}")
 
@@ -63,7 +65,7 @@ def check_sample(sample: dict[str, float], is_mixed: bool) -> None:
 async def measure_frame_rate(trial: Trial) -> Measurement:
     attachments = await SWITCH_STARTERS[trial.setup.switch](trial)
     sample = json.loads(await trial.run_profiled(*_list_generator_arguments(trial, attachments)))
-    check_sample(sample, trial.setup.is_mixed)
+    check_sample(sample, trial.setup)
     core_count = sample["host_cpu_seconds"] / sample["seconds"]
     if not trial.setup.offered_fps:
         # A saturated worker that sleeps is charged its whole core, as one that polls is.

@@ -4,19 +4,42 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from overlay_lab import sandbox
-from overlay_lab.processes import run_ip_commands
+from overlay_lab.errors import LabError
+from overlay_lab.processes import check_command, run_ip_commands
 
 from . import addressing
 from .trial import UPLINK_INTERFACE, Attachments, Trial, list_tap_commands
+
+FIREWALL_RULES = """*filter
+:INPUT DROP
+:FORWARD DROP
+-A INPUT -i lo -j ACCEPT
+-A INPUT -m conntrack --ctstate ESTABLISHED,RELATED -j ACCEPT
+-A INPUT -s 10.0.0.0/8 -p udp -m multiport --dports 4789,6081 -j ACCEPT
+-A INPUT -s 10.0.0.0/8 -p tcp -j ACCEPT
+-A INPUT -p icmp -j ACCEPT
+-A FORWARD -m conntrack --ctstate ESTABLISHED,RELATED -j ACCEPT
+-A FORWARD -m physdev --physdev-is-bridged --physdev-in vm+ -j ACCEPT
+-A FORWARD -m physdev --physdev-is-bridged --physdev-out vm+ -s 172.16.0.0/12 -j ACCEPT
+COMMIT
+"""
+
+
+async def configure_firewall(namespace: str, has_firewall: bool) -> None:
+    with sandbox.enter_namespace(namespace):
+        switches = list(Path("/proc/sys/net/bridge").glob("bridge-nf-call-*"))
+        for switch in switches:
+            switch.write_text(str(int(has_firewall)))
+    if has_firewall:
+        if not switches:
+            raise LabError("a firewall on the bridges needs the module br_netfilter")
+        await check_command(["iptables-restore"], namespace, FIREWALL_RULES)
 
 
 async def add_kernel_network(namespace: str, vm_index: int, local_address: str, local_mac: str,
                              hosts_by_mac: Mapping[str, str]) -> str:
     """Creates one VM's network, and returns the name of its TAP device."""
     tap, bridge, tunnel = (f"{prefix}{vm_index}" for prefix in ("vm", "bridge", "vxlan"))
-    with sandbox.enter_namespace(namespace):
-        for switch in Path("/proc/sys/net/bridge").glob("bridge-nf-call-*"):
-            switch.write_text("0")
     await run_ip_commands(namespace, [
         f"link add {bridge} up type bridge mcast_snooping 0", *list_tap_commands(tap),
         # As libvirt does. It identifies an adopted port's VM.
@@ -34,6 +57,7 @@ async def add_kernel_network(namespace: str, vm_index: int, local_address: str, 
 
 async def add_kernel_networks(trial: Trial) -> list[str]:
     """Creates the networks of the mirrored host, and returns the generator's attachments."""
+    await configure_firewall(trial.namespace, trial.setup.has_firewall)
     hosts_by_mac = {addressing.get_remote_mac(peer): addressing.get_peer_address(peer)
                     for peer in range(trial.setup.peer_count)}
     taps = [await add_kernel_network(trial.namespace, vm, addressing.HOST_ADDRESS,

@@ -54,9 +54,18 @@ class OverlayFleet:
             "--credentials", self.credentials / "operator",
             "--runtime-directory", self.trial.directory / name], namespace)
 
-    async def switch_hosts(self, names: Sequence[str]) -> None:
-        await self.run_overlayctl("stage", "switched", "--hosts", ",".join(names), "--wait",
+    async def switch_hosts(self, names: Sequence[str], stage: str = "switched") -> None:
+        await self.run_overlayctl("stage", stage, "--hosts", ",".join(names), "--wait",
                                   "--accept-mtu-reduction")
+
+    async def hand_over_host(self, name: str, namespace: str) -> None:
+        trial = self.trial
+        [old_process] = (process for process in trial.processes if process.name == name)
+        old_process.is_exit_expected = True
+        await trial.start_service(f"{name}-new", [
+            trial.get_program("overlayd"), "--config", trial.directory / f"{name}.toml",
+            "--handover"], namespace)
+        await old_process.wait_for_exit()
 
     async def start_host(self, name: str, namespace: str, settings: Mapping[str, Any],
                          uplink: Mapping[str, Any]) -> None:

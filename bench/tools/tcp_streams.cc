@@ -6,10 +6,12 @@
 #include <sched.h>
 
 #include <cstring>
+#include <filesystem>
 #include <future>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <thread>
 
 #include "common/program.h"
 #include "common/system_error.h"
@@ -26,6 +28,21 @@ constexpr size_t kPatternPeriod = 131'101;
 
 /// The paths of the sender's and the receiver's namespace, and the receiver's address.
 using StreamOption = std::tuple<std::string, std::string, std::string>;
+
+struct Options {
+  std::vector<StreamOption> streams;
+  double seconds = 2;
+  /// The streams end early once this file exists.
+  std::filesystem::path stop_path;
+  /// Of each stream. 0 is unlimited.
+  double bits_per_second = 0;
+};
+
+struct Reception {
+  uint64_t intact_size = 0;
+  /// Between two reads that returned data.
+  Clock::duration longest_stall = {};
+};
 
 struct Stream {
   common::FileDescriptor sender;
@@ -63,9 +80,10 @@ std::vector<uint8_t> make_pattern() {
   return pattern;
 }
 
-uint64_t send_pattern(int socket, std::span<const uint8_t> pattern, Clock::time_point end_time) {
+uint64_t send_pattern(int socket, std::span<const uint8_t> pattern,
+                      const std::atomic<bool>& is_ended) {
   uint64_t offset = 0;
-  while (Clock::now() < end_time) {
+  while (!is_ended) {
     offset += check_system_call(
         send(socket, &pattern[offset % kPatternPeriod], kChunkSize, MSG_NOSIGNAL), "send");
   }
@@ -73,36 +91,62 @@ uint64_t send_pattern(int socket, std::span<const uint8_t> pattern, Clock::time_
   return offset;
 }
 
-/// Returns the number of bytes that arrived intact.
-uint64_t receive_pattern(int socket, std::span<const uint8_t> pattern) {
+Reception receive_pattern(int socket, std::span<const uint8_t> pattern) {
   std::vector<uint8_t> chunk(kChunkSize);
-  uint64_t intact_size = 0;
+  Reception reception;
+  Clock::time_point last_time = Clock::time_point::max();
   for (ssize_t offset = 0, size = 0; (size = recv(socket, chunk.data(), chunk.size(), 0)) > 0;) {
-    intact_size += std::memcmp(chunk.data(), &pattern[offset], size) == 0 ? size : 0;
+    const Clock::time_point now = Clock::now();
+    reception.longest_stall =
+        std::max(reception.longest_stall, now - std::exchange(last_time, now));
+    reception.intact_size += std::memcmp(chunk.data(), &pattern[offset], size) == 0 ? size : 0;
     offset = (offset + size) % kPatternPeriod;
   }
-  return intact_size;
+  return reception;
 }
 
-nlohmann::json run_streams(const std::vector<StreamOption>& options, double seconds) {
+void wait_for_end(const Options& options, Clock::time_point start_time) {
+  const auto end_time = start_time + std::chrono::nanoseconds(std::llround(options.seconds * 1e9));
+  while (!options.stop_path.empty() && Clock::now() < end_time) {
+    if (std::filesystem::exists(options.stop_path)) {
+      return;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  std::this_thread::sleep_until(end_time);
+}
+
+nlohmann::json run_streams(const Options& options) {
   std::vector<Stream> streams;
-  std::ranges::transform(options, std::back_inserter(streams), connect_stream);
+  std::ranges::transform(options.streams, std::back_inserter(streams), connect_stream);
   const std::vector<uint8_t> pattern = make_pattern();
   const std::clock_t start_cpu_time = std::clock();
   const Clock::time_point start_time = Clock::now();
-  const auto end_time = start_time + std::chrono::nanoseconds(std::llround(seconds * 1e9));
-  std::vector<std::pair<std::future<uint64_t>, std::future<uint64_t>>> results;
+  std::atomic<bool> is_ended = false;
+  std::vector<std::pair<std::future<uint64_t>, std::future<Reception>>> results;
   results.reserve(streams.size());
+  for (const Stream& stream : streams) {
+    if (const uint64_t bytes_per_second = std::llround(options.bits_per_second / 8)) {
+      check_system_call(setsockopt(stream.sender.get(), SOL_SOCKET, SO_MAX_PACING_RATE,
+                                   &bytes_per_second, sizeof bytes_per_second),
+                        "SO_MAX_PACING_RATE");
+    }
+  }
   for (const Stream& stream : streams) {
     results.emplace_back(
         std::async(std::launch::async, send_pattern, stream.sender.get(), std::span(pattern),
-                   end_time),
+                   std::cref(is_ended)),
         std::async(std::launch::async, receive_pattern, stream.receiver.get(), std::span(pattern)));
   }
+  wait_for_end(options, start_time);
+  is_ended = true;
   std::map<std::string, double> totals;
-  for (auto& [sent_size, intact_size] : results) {
+  for (auto& [sent_size, received] : results) {
     totals["sent_bytes"] += sent_size.get();
-    totals["intact_bytes"] += intact_size.get();
+    const Reception reception = received.get();
+    totals["intact_bytes"] += reception.intact_size;
+    totals["longest_stall_s"] = std::max(
+        totals["longest_stall_s"], std::chrono::duration<double>(reception.longest_stall).count());
   }
   totals["seconds"] = std::chrono::duration<double>(Clock::now() - start_time).count();
   totals["cpu_seconds"] = static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC;
@@ -122,12 +166,15 @@ nlohmann::json run_streams(const std::vector<StreamOption>& options, double seco
 
 int main(int argc, char** argv) {
   CLI::App app("TCP load of bench/compare", "bench-tcp-streams");
-  std::vector<overlay::bench::StreamOption> streams;
-  double seconds = 2;
-  app.add_option("--stream", streams, "SENDER_NAMESPACE RECEIVER_NAMESPACE ADDRESS")->required();
-  app.add_option("--seconds", seconds)->check(CLI::Range(0.01, 600.0));
+  overlay::bench::Options options;
+  app.add_option("--stream", options.streams, "SENDER_NAMESPACE RECEIVER_NAMESPACE ADDRESS")
+      ->required();
+  app.add_option("--seconds", options.seconds)->check(CLI::Range(0.01, 600.0));
+  app.add_option("--stop-file", options.stop_path, "End early once this file exists");
+  app.add_option("--bits-per-second", options.bits_per_second, "Pace each stream")
+      ->check(CLI::NonNegativeNumber);
   return overlay::common::run_program(app, argc, argv, [&] {
-    std::cout << overlay::bench::run_streams(streams, seconds) << "\n";
+    std::cout << overlay::bench::run_streams(options) << "\n";
     return 0;
   });
 }
