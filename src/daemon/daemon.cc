@@ -273,8 +273,12 @@ schema::HostStatus Daemon::get_host_status() const {
 }
 
 StatusSources Daemon::get_status_sources() const {
-  return {config_, host_, get_host_status(), controller_endpoint_,
-          [this] { return collect_counters(); }};
+  return {config_,
+          host_,
+          get_host_status(),
+          controller_endpoint_,
+          [this] { return collect_counters(); },
+          adopted_ports_.get_fast_path_status()};
 }
 
 CounterMap Daemon::collect_counters() const {
