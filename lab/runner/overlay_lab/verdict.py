@@ -13,7 +13,7 @@ from .json_socket import JsonObject
 from .lab import Lab
 from .measures import summarize_values
 from .phases import format_phases, summarize_phases
-from .processes import run_command
+from .processes import describe_exit, run_command
 from .scenario import Scenario
 from .schema import Expectations
 
@@ -60,15 +60,19 @@ async def judge_run(lab: Lab, scenario: Scenario, fabric_summary: JsonObject,
     report_path = environment.output_directory / "report.json"
     overflow = sum(result["fabric"]["counters"]["overflow"] for result in results)
     link_delay_us = max(result["fabric"]["counters"]["link_delay_us"]["max"] for result in results)
+    description = _describe_run(lab, scenario, results) | {"final_stage": final_stage}
+    report_path.write_text(json.dumps(description, indent=2) + "\n")
+    if environment.options.is_profiled:
+        print(format_phases(description["measures"]["phases"]), flush=True)
     check = await run_command([
         environment.get_program("overlay-check"), "--plan", lab.traffic.plan_path,
         "--history", history_path, "--report", report_path, "--fabric-overflow", str(overflow),
         "--link-delay-us", str(round(link_delay_us)),
         "--guests", *guest_paths, "--wire", *wire_paths])
     if check.exit_code not in (CHECK_PASSED, CHECK_VIOLATION, CHECK_VOID):
-        raise LabError(f"overlay-check could not judge the run: {check.stderr.strip()}")
+        raise LabError(f"overlay-check {describe_exit(check.exit_code)}: {check.stderr.strip()}")
     report: JsonObject = json.loads(report_path.read_text())
-    report |= _describe_run(lab, scenario, results) | {"final_stage": final_stage}
+    report |= description
     failures = [failure] if failure else _list_unmet_expectations(scenario.table.expect, report)
     report["failures"] = failures
     report["result"] = ("failed" if failures or check.exit_code == CHECK_VIOLATION
@@ -79,8 +83,6 @@ async def judge_run(lab: Lab, scenario: Scenario, fabric_summary: JsonObject,
         for address, machine in zip(environment.machines.addresses, report["machines"]):
             if machine["overloads"]:
                 print(f"void on {address}: {', '.join(machine['overloads'])}")
-    if environment.options.is_profiled:
-        print(format_phases(report["measures"]["phases"]))
     return report
 
 
