@@ -40,6 +40,13 @@ common::FileDescriptor open_map(int program, std::string_view name) {
   return map;
 }
 
+uint32_t get_map_id(int map) {
+  bpf_map_info info{};
+  uint32_t size = sizeof info;
+  check_system_call(bpf_obj_get_info_by_fd(map, &info, &size), "query a map");
+  return info.id;
+}
+
 std::shared_ptr<void> map_array(int program, std::string_view name, size_t size) {
   void* memory =
       mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, open_map(program, name).get(), 0);

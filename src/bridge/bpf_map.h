@@ -15,6 +15,8 @@ namespace overlay::bridge {
 /// Returns an invalid descriptor if the program uses no such map.
 common::FileDescriptor find_map(int program, std::string_view name);
 common::FileDescriptor open_map(int program, std::string_view name);
+/// The number that the kernel has given `map`, which no other map has.
+uint32_t get_map_id(int map);
 
 /// Maps the first `size` bytes of an array.
 std::shared_ptr<void> map_array(int program, std::string_view name, size_t size);
@@ -47,6 +49,10 @@ class HashMap {
     }
     common::check_system_call(bpf_map_update_elem(map_.get(), &key, &value, BPF_ANY),
                               "configure the classifier");
+  }
+  /// Writes in any case. Returns false if the map is full.
+  bool try_set_entry(const Key& key, const Value& value) {
+    return bpf_map_update_elem(map_.get(), &key, &value, BPF_ANY) == 0;
   }
   void remove_entry(const Key& key) { bpf_map_delete_elem(map_.get(), &key); }
 

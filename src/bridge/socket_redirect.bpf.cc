@@ -36,7 +36,8 @@ extern "C" [[gnu::section("socket")]] int overlay_select(__sk_buff* skb) {
   alignas(8) uint8_t ip[kIpv4HeaderSize];
   alignas(8) uint8_t tunnel[kTunnelHeaderSize];
   const uint32_t verdict = skb->tc_index;
-  if (verdict == kVerdictKernel || load_bytes(skb, 0, ip, sizeof ip) != 0 ||
+  if (verdict == kVerdictKernel || get_admitted_verdict(skb) != 0 ||
+      load_bytes(skb, 0, ip, sizeof ip) != 0 ||
       load_bytes(skb, (ip[0] & 0x0f) * 4, tunnel, sizeof tunnel) != 0 ||
       !is_vxlan_packet(tunnel, state->vxlan_port)) {
     return 0;

@@ -30,6 +30,9 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
     case kRoleRelay:
       return receive_from_relay(skb, *state, *device);
     case kRoleTunnel:
+      if (get_admitted_verdict(skb) != 0) {
+        return deliver_admitted_frame(skb, *state, *device);
+      }
       save_tc_index(skb);
       return check_decapsulated_frame(skb, *state);
     case kRoleBridge:
@@ -63,7 +66,10 @@ extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
     return state->owner == kOwnerDaemon ? redirect_packet(0, 0) : kContinue;
   }
   restore_tc_index(skb);
-  const SteeringDevice* origin = find_origin(skb, *device);
+  const SteeringDevice* origin = find_bypassed_tunnel(skb, *device);
+  if (origin == nullptr) {
+    origin = find_origin(skb, *device);
+  }
   if (device->role == kRoleGuest && origin == nullptr && is_from_shaper(skb)) {
     return kContinue;
   }

@@ -17,6 +17,7 @@ namespace overlay::datapath {
   X(kReceivedGeneve, wire::kFormatInfo[1].received_counter_name,                                  \
     "Tenant frames received in the format")                                                       \
   X(kDelivered, "delivered", "Frames given to a guest")                                           \
+  X(kKernelDelivered, "kernel_delivered", "The part of those that never left the kernel")         \
   X(kRelayed, "relayed", "Frames passed to the new host of a moving VM")                          \
   X(kHeld, "held", "Frames that waited for a lease, a drain, a probe or a guest")                 \
   X(kFragmented, "fragmented", "IPv4 packets without DF that were fragmented")                    \

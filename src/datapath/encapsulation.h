@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -37,6 +38,12 @@ struct Encapsulation {
         }
       }
     }
+  }
+
+  /// The largest frame that fits `link_mtu` in every format.
+  size_t get_max_frame_size(size_t link_mtu) const {
+    return link_mtu - wire::kOuterHeaderSize -
+           std::ranges::max(may_omit_tags ? untagged : tagged, {}, &PrebuiltHeader::size).size;
   }
 
   std::array<PrebuiltHeader, wire::kFormatCount> tagged;

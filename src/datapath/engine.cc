@@ -56,6 +56,7 @@ void Engine::Implementation::apply_assignment(const schema::Assignment& new_assi
       peer->send_stage_notices();
     }
   }
+  pipeline.kernel_receiver.follow_assignment();
   is_in_effect = false;
   assignment_check_at = is_from_controller ? context.now : kNever;
 }
@@ -142,6 +143,7 @@ void Engine::apply_tables(const schema::TableUpdate& update) {
   pipeline.fenced_frames.follow_tables();
   pipeline.gateway_sources.follow_tables();
   pipeline.kernel_sender.follow_tables();
+  pipeline.kernel_receiver.follow_update(update);
   implementation_->complete_operation();
 }
 
@@ -216,7 +218,12 @@ void Engine::set_transmit_tables(std::shared_ptr<TransmitTables> tables) {
   implementation_->complete_operation();
 }
 
+void Engine::set_receive_maps(std::shared_ptr<ReceiveMaps> maps) {
+  implementation_->begin_operation().kernel_receiver.set_maps(std::move(maps));
+}
+
 void Engine::collect_kernel_counts() const {
+  implementation_->pipeline.kernel_receiver.collect_counters();
   implementation_->pipeline.kernel_sender.collect_counts();
 }
 
@@ -361,7 +368,8 @@ Time Engine::get_next_deadline() const {
   return std::min({timers.empty() ? kNever : timers.top().first, pipeline.ports.get_deadline(),
                    pipeline.moves.get_deadline(), pipeline.control.get_deadline(),
                    pipeline.gateway_sources.get_deadline(), pipeline.kernel_sender.get_deadline(),
-                   implementation_->expiry_at, implementation_->assignment_check_at});
+                   pipeline.kernel_receiver.get_deadline(), implementation_->expiry_at,
+                   implementation_->assignment_check_at});
 }
 
 void Engine::run_timers() {
@@ -383,6 +391,7 @@ void Engine::run_timers() {
       peer->on_timer(timers.top().first);
     }
   }
+  pipeline.kernel_receiver.run_timers();
   pipeline.ports.send_waiting_frames();
   if (now >= pipeline.gateway_sources.get_deadline()) {
     pipeline.gateway_sources.run_timers();

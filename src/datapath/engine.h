@@ -33,6 +33,7 @@ namespace overlay::datapath {
 struct CrashLog;
 class EchoHandler;
 class LeaseReleases;
+class ReceiveMaps;
 class RevisionVerifier;
 struct TransmitTables;
 
@@ -134,6 +135,8 @@ class Engine {
   void set_release_schedule(std::shared_ptr<const ReleaseSchedule> schedule);
   /// Lets a classifier send the frames of adopted ports. Null `tables` end that.
   void set_transmit_tables(std::shared_ptr<TransmitTables> tables);
+  /// The same for the frames to adopted ports.
+  void set_receive_maps(std::shared_ptr<ReceiveMaps> maps);
   /// Adds that classifier's latest frames to get_counters() and get_vm_counters().
   void collect_kernel_counts() const;
   /// For the ports that this worker polls.

@@ -27,7 +27,8 @@ struct LocalPort {
   /// False while frames that a local sender had no time to deliver wait in its network.
   bool can_poll() const { return load.network->blocking_count == 0; }
   bool can_send() const {
-    return device != nullptr && !is_departed && (!device->bridge || device->bridge->is_ready());
+    return device != nullptr && !is_departed &&
+           (!device->bridge || (queue->kernel_wait_count == 0 && device->bridge->is_ready()));
   }
 
   VmKey key;

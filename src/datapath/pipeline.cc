@@ -20,12 +20,6 @@ constexpr size_t kBroadcastStepSize = 8;
 constexpr uint8_t kEcnCongestionExperienced = 3;
 constexpr uint8_t kEcnCapable1 = 1;
 
-/// The combinations that RFC 6040 section 4.2 marks as currently unused. `outer` is not Not-ECT.
-bool is_unused_ecn(uint8_t outer, uint8_t inner) {
-  return inner == wire::kNotEct || (inner == wire::kEct1 && outer == wire::kEct0) ||
-         (inner == wire::kCongestionExperienced && outer == wire::kEct1);
-}
-
 bool has_valid_size(wire::Bytes frame) {
   return frame.size() >= wire::kEthernetHeaderSize && frame.size() <= wire::kMaxFrameSize;
 }
@@ -165,10 +159,12 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
               repair_receiver, observer),
       gateway_sources(context, tables, moves, control.get_witnesses().get_revision_check(),
                       std::bind_front(&Pipeline::deliver_released_frame, this)),
+      kernel_receiver(*this, uplink, observer),
       uplink_(uplink),
       observer_(observer) {
   tables.on_addresses_changing = std::bind_front(&GatewaySources::on_vm_changing, &gateway_sources);
   tables.on_location_changing = [this](const Vm& vm) { kernel_sender.remove_routes(vm); };
+  tables.on_location_learned = std::bind_front(&KernelReceiver::follow_vm, &kernel_receiver);
   tables.on_peer_removed = std::bind_front(&KernelSender::remove_peer, &kernel_sender);
   control.get_sender_limits().on_limit = [this](wire::Ipv4Address peer, VmKey source) {
     if (LocalPort* port = ports.find(source)) {
@@ -578,8 +574,11 @@ size_t Pipeline::poll_uplink() {
   }
   if (packet_count != 0) {
     ports.get_scheduler().begin_uplink_batch(packet_count);
-    handle_packets(std::span(inbound_packets_).first(packet_count));
+    const std::span packets = std::span(inbound_packets_).first(packet_count);
+    kernel_receiver.begin_batch(packets);
+    handle_packets(packets);
     ports.flush();
+    kernel_receiver.finish_batch();
     ports.get_scheduler().end_uplink_batch();
     uplink_.release();
   }
@@ -703,7 +702,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     return;
   }
   if (packet.ecn != wire::kNotEct &&
-      is_unused_ecn(packet.ecn, wire::classify_flow(frame.bytes).ecn)) [[unlikely]] {
+      wire::is_unused_ecn(packet.ecn, wire::classify_flow(frame.bytes).ecn)) [[unlikely]] {
     ++context.counters[kEcnUnused];
   }
   // Only these two outer values can change the inner packet.
@@ -991,12 +990,9 @@ void Pipeline::count_shed_broadcasts() {
 }
 
 wire::Bytes Pipeline::clamp_mss(const Vm& destination, const ValidatedFrame& frame) {
-  const Encapsulation& encapsulation = *destination.encapsulation;
-  const PrebuiltHeader header =
-      std::ranges::max(encapsulation.may_omit_tags ? encapsulation.untagged : encapsulation.tagged,
-                       {}, &PrebuiltHeader::size);
   const wire::MutableBytes copy = ports.copy_frame(frame);
-  const size_t max_frame_size = context.get_link_mtu() - wire::kOuterHeaderSize - header.size;
+  const size_t max_frame_size =
+      destination.encapsulation->get_max_frame_size(context.get_link_mtu());
   context.counters[kMssClamped] += wire::clamp_tcp_mss(copy, max_frame_size) ? 1 : 0;
   return copy;
 }

@@ -8,6 +8,7 @@
 // overlap.
 #pragma once
 
+#include "datapath/adopted/kernel_receiver.h"
 #include "datapath/adopted/kernel_sender.h"
 #include "datapath/control_handler.h"
 #include "datapath/membership/gateway_sources.h"
@@ -61,6 +62,7 @@ class Pipeline final : private MoveForwarder {
   RepairReceiver repair_receiver;
   ControlHandler control;
   GatewaySources gateway_sources;
+  KernelReceiver kernel_receiver;
 
  private:
   /// Notices the end of a stall.

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "schema/tables.pb.h"
+#include "wire/flow_hash.h"
 
 namespace overlay::datapath {
 
@@ -28,6 +29,9 @@ class Policy {
         allowing_rules_((network.rules_size() + kWordBitCount - 1) / kWordBitCount),
         sources_{.wildcard_rules = allowing_rules_},
         destinations_{.wildcard_rules = allowing_rules_} {
+    for (const char character : network.name()) {
+      add_to_id(character);
+    }
     for (int index = 0; index < network.rules_size(); ++index) {
       const schema::Rule& rule = network.rules(index);
       sources_.add_rule(index,
@@ -38,10 +42,17 @@ class Policy {
         insert_rule(allowing_rules_, index);
       }
       allows_all_ &= rule.allow();
+      add_to_id(rule.has_source_tag() ? rule.source_tag() : UINT64_MAX);
+      add_to_id(rule.has_destination_tag() ? rule.destination_tag() : UINT64_MAX);
     }
   }
 
   bool allows_all() const { return allows_all_; }
+  bool allows_by_default() const { return allows_by_default_; }
+  const RuleSet& get_allowing_rules() const { return allowing_rules_; }
+  /// A hash of the network's name and of the rules' tags, which is the same in every process.
+  /// Policies with equal hashes can use each other's RuleSets.
+  uint64_t get_id() const { return id_; }
 
   RuleSet match_source(Tags tags) const { return sources_.match_tags(tags); }
   RuleSet match_destination(Tags tags) const { return destinations_.match_tags(tags); }
@@ -61,6 +72,8 @@ class Policy {
 
  private:
   static constexpr int kWordBitCount = 64;
+
+  void add_to_id(uint64_t value) { id_ = wire::mix_bits(id_ + 1) ^ value; }
 
   static void insert_rule(RuleSet& rules, int index) {
     rules[index / kWordBitCount] |= uint64_t{1} << index % kWordBitCount;
@@ -88,6 +101,7 @@ class Policy {
     absl::flat_hash_map<uint32_t, RuleSet> rules_by_tag = {};
   };
 
+  uint64_t id_ = 0;
   bool allows_all_ = true;
   bool allows_by_default_ = true;
   RuleSet allowing_rules_;

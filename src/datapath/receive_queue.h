@@ -93,6 +93,8 @@ class ReceiveQueue {
   std::atomic<protocol::Time> accepted_until = protocol::kDistantPast;
   /// The workers whose DeliveryScheduler has the port. Each serves it until it is empty or stalled.
   std::atomic<int> scheduled_worker_count = 0;
+  /// While this is not 0, the kernel has earlier frames for the guest. See PuntTracker.
+  std::atomic<int> kernel_wait_count = 0;
 
  private:
   Frame pop_frame();

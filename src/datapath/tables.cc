@@ -197,6 +197,7 @@ void Tables::learn_location(VmKey key, const protocol::Location& location, VmLis
   learned_locations_[key] = location;
   if (Vm* vm = find_vm(key)) {
     set_placement(*vm, vm->placement, listener);
+    on_location_learned(key);
   }
 }
 

@@ -139,6 +139,8 @@ class Tables {
   std::function<void(const Vm&)> on_addresses_changing = [](const Vm&) {};
   /// Called before a VM is removed, changes its host or its port, or begins or ends a move.
   std::function<void(const Vm&)> on_location_changing = [](const Vm&) {};
+  /// Called after learn_location() has changed a VM.
+  std::function<void(VmKey)> on_location_learned = [](VmKey) {};
   /// Called before the peer with that address is destroyed.
   std::function<void(wire::Ipv4Address)> on_peer_removed = [](wire::Ipv4Address) {};
 

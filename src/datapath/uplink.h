@@ -32,6 +32,8 @@ struct InboundPacket {
   uint16_t source_port;
   wire::Format format;
   uint8_t ecn;
+  /// The outer TTL, or 0 if the uplink does not report it. See is_punt_ttl().
+  uint8_t ttl = 0;
 };
 
 /// An ICMP error about a datagram that this worker sent. It has not been validated.

@@ -16,6 +16,12 @@ inline constexpr size_t kMaxFrameSize = 9216;
 
 constexpr bool is_multicast(MacAddress mac) { return (mac >> 40) & 1U; }
 
+/// The combinations that RFC 6040 section 4.2 marks as currently unused. `outer` is not Not-ECT.
+constexpr bool is_unused_ecn(uint8_t outer, uint8_t inner) {
+  return inner == kNotEct || (inner == kEct1 && outer == kEct0) ||
+         (inner == kCongestionExperienced && outer == kEct1);
+}
+
 /// Applies an outer ECN field to the inner packet, as RFC 6040 section 4.2 specifies. Returns false
 /// if the frame must be dropped.
 bool apply_outer_ecn(uint8_t outer_ecn, MutableBytes frame);

@@ -1,8 +1,8 @@
-// The ingress of an uplink, which gives VXLAN packets to overlayd or to the kernel.
+// The ingress of an uplink, which gives tunnel packets to the fast path, overlayd or the kernel.
 #pragma once
 
 #include "bridge/classifier/owner_change.h"
-#include "bridge/uplink_verdict.h"
+#include "bridge/fast_path/receive_admission.h"
 #include "wire/arrival_phase.h"
 
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
@@ -13,36 +13,19 @@ inline bool has_segmenter_mark(const __sk_buff* skb) {
          kSegmenterMark;
 }
 
-/// True if GRO or a sender behind a veth pair has made one inner packet of several. The datagrams
-/// of outer UDP segmentation each have their own inner header, and overlayd's socket splits those.
-inline bool is_merged_inside_tunnel(const __sk_buff* skb, uint32_t frame_offset) {
-  if (skb->gso_size == 0) {
-    return false;
-  }
-  alignas(8) uint8_t frame[kEthernetHeaderSize + 6];
-  load_bytes(skb, frame_offset, frame, sizeof frame);
-  const uint8_t* ip = frame + kEthernetHeaderSize;
-  const auto ether_type = load_big_endian<uint16_t>(ip - 2);
-  const uint32_t ip_size = skb->len - frame_offset - kEthernetHeaderSize;
-  if (ether_type == kEtherTypeIpv4) {
-    return load_big_endian<uint16_t>(ip + 2) == ip_size;
-  }
-  return ether_type != kEtherTypeIpv6 ||
-         load_big_endian<uint16_t>(ip + 4) + kIpv6HeaderSize == ip_size;
-}
-
 /// A UDP socket gets neither the segment size nor the unfinished checksum of an inner packet, so
 /// those packets first cross the segmenter: a veth pair without offloads. An unmanaged peer's
-/// checksum can be unfinished in any packet. A managed peer's packets follow a merged one to keep
-/// the order.
-inline uint32_t select_segmenter_mark(const __sk_buff* skb, State& state, uint16_t source_port,
-                                      uint32_t frame_offset, uint32_t packet_count) {
-  const bool is_merged = is_merged_inside_tunnel(skb, frame_offset);
+/// checksum can be unfinished in any packet. A managed peer's packets follow one that has needed
+/// the segmenter, to keep the order.
+inline uint32_t select_segmenter_mark(__sk_buff* skb, State& state, const TunnelPacket& packet,
+                                      uint32_t packet_count) {
+  const bool is_merged = is_merged_inside_tunnel(skb, packet.get_frame_offset());
   const uint32_t mark = kSegmenterMark | (is_merged ? kMergedFlag : 0);
-  if (!is_lane_port(source_port)) {
-    return mark;
+  if (!is_lane_port(packet.get_source_port())) {
+    return packet.is_geneve ? 0 : mark;
   }
-  if (!is_merged && state.segmenter_packet_count <= 0) {
+  const bool needs_segmenter = is_merged || has_unfinished_checksum(skb, packet);
+  if (!needs_segmenter && state.segmenter_packet_count <= 0) {
     return 0;
   }
   const uint64_t merged_packet_time_ns = state.merged_packet_time_ns;
@@ -50,21 +33,22 @@ inline uint32_t select_segmenter_mark(const __sk_buff* skb, State& state, uint16
   if (now > merged_packet_time_ns + kSegmenterTimeoutNs) {
     state.segmenter_packet_count = 0;
   }
-  if (is_merged) {
+  if (needs_segmenter) {
     state.merged_packet_time_ns = now;
   }
   __sync_fetch_and_add(&state.segmenter_packet_count, packet_count);
   return mark | kCountedFlag;
 }
 
-/// `ip` is the outer IPv4 header, and `tunnel` the UDP and VXLAN headers. Only a packet whose
-/// source has reached overlayd before gets an arrival phase, because NAT may give another to a
-/// different receiver. A peer's first packet follows none, so it needs no phase.
-inline int send_to_daemon(__sk_buff* skb, State& state, uint32_t udp_offset, const uint8_t* ip,
-                          const uint8_t* tunnel) {
+/// Only a VXLAN packet whose source has reached overlayd before gets an arrival phase, because NAT
+/// may give another to a different receiver. A peer's first packet follows none, so it needs no
+/// phase.
+inline int send_to_daemon(__sk_buff* skb, State& state, const TunnelPacket& packet) {
   skb->tc_index = kVerdictDaemon;
-  const auto peer = load_big_endian<Ipv4Address>(ip + 12);
-  const SteeringOwner* previous = find_value(peer_map, peer);
+  const uint8_t* tunnel = packet.get_udp();
+  const uint32_t udp_offset = packet.udp_offset;
+  const Ipv4Address peer = packet.get_source();
+  const SteeringOwner* previous = packet.is_geneve ? nullptr : find_value(peer_map, peer);
   if (previous == nullptr) {
     return kContinue;
   }
@@ -163,21 +147,25 @@ inline int follow_first_fragment(__sk_buff* skb, State& state, const SteeringDev
 }
 
 inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& device) {
-  alignas(8) uint8_t ip[kIpv4HeaderSize];
+  TunnelPacket packet;
+  uint8_t* const ip = packet.headers;
   // A packet has a verdict if another uplink lies below this one.
   if (skb->tc_index == kVerdictDaemon || skb->tc_index == kVerdictKernel ||
-      skb->protocol != swap_big_endian(kEtherTypeIpv4) ||
-      load_bytes(skb, kEthernetHeaderSize, ip, sizeof ip) != 0 || ip[9] != kProtocolUdp ||
+      get_admitted_verdict(skb) != 0 || skb->protocol != swap_big_endian(kEtherTypeIpv4) ||
+      load_bytes(skb, kEthernetHeaderSize, ip, kIpv4HeaderSize) != 0 || ip[9] != kProtocolUdp ||
       load_big_endian<uint32_t>(ip + 16) != state.host_address) {
     return kContinue;
   }
   if ((load_big_endian<uint16_t>(ip + 6) & kFragmentOffsetMask) != 0) {
     return follow_first_fragment(skb, state, device, ip);
   }
-  const uint32_t udp_offset = kEthernetHeaderSize + (ip[0] & 0x0f) * 4;
-  alignas(8) uint8_t tunnel[kTunnelHeaderSize];
-  if (load_bytes(skb, udp_offset, tunnel, sizeof tunnel) != 0 ||
-      !is_vxlan_packet(tunnel, state.vxlan_port)) {
+  packet.udp_offset = kEthernetHeaderSize + (ip[0] & 0x0f) * 4;
+  uint8_t* const tunnel = ip + kIpv4HeaderSize;
+  if (load_bytes(skb, packet.udp_offset, tunnel, kTunnelHeaderSize) != 0) {
+    return kContinue;
+  }
+  packet.is_geneve = load_big_endian<uint16_t>(tunnel + 2) == kGeneveUdpPort;
+  if (!packet.is_geneve && !is_vxlan_packet(tunnel, state.vxlan_port)) {
     return kContinue;
   }
   if (has_segmenter_mark(skb)) {
@@ -185,30 +173,35 @@ inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevic
     // GRO has verified the outer checksums, and Linux 6.1 gives the segments wrong ones.
     if ((skb->mark & kMergedFlag) != 0) {
       const uint16_t no_checksum = 0;
-      store_bytes(skb, udp_offset + 6, &no_checksum, sizeof no_checksum, 0);
+      store_bytes(skb, packet.udp_offset + 6, &no_checksum, sizeof no_checksum, 0);
     }
     skb->mark = 0;
-    return send_to_daemon(skb, state, udp_offset, ip, tunnel);
+    return send_to_daemon(skb, state, packet);
   }
   // Control messages always reach overlayd: it may need a lease in order to flush its frames.
   const bool is_control = is_control_message(tunnel);
-  const uint32_t packet_count = skb->gso_size != 0 && skb->gso_segs != 0 ? skb->gso_segs : 1;
+  // Geneve is never the kernel's.
+  const bool follows_owner = !is_control && !packet.is_geneve;
   const SteeringOwner owner = state.owner;
-  if (!is_control && hold_received_packet(skb, state, device.slot)) {
+  if (follows_owner && hold_received_packet(skb, state, device.slot)) {
     record_detour(ip, kHoldDetour);
     return kDrop;
   }
-  if (!is_control && owner == kOwnerKernel) {
+  if (follows_owner && owner == kOwnerKernel) {
     record_detour(ip, 0);
     return send_to_kernel(skb);
   }
-  const uint32_t mark = select_segmenter_mark(skb, state, load_big_endian<uint16_t>(tunnel),
-                                              udp_offset + sizeof tunnel, packet_count);
+  if (const int action = admit_packet(skb, state, packet); action != kPunt) {
+    record_detour(ip, 0);
+    return action;
+  }
+  const uint32_t packet_count = skb->gso_size != 0 && skb->gso_segs != 0 ? skb->gso_segs : 1;
+  const uint32_t mark = select_segmenter_mark(skb, state, packet, packet_count);
   record_detour(ip, mark);
   if (mark != 0) {
     return send_to_segmenter(skb, state, mark | device.slot, packet_count);
   }
-  return send_to_daemon(skb, state, udp_offset, ip, tunnel);
+  return send_to_daemon(skb, state, packet);
 }
 
 }  // namespace overlay::bridge::bpf

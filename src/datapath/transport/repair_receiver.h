@@ -55,6 +55,7 @@ class RepairReceiver final : public MessageHandler {
   protocol::PathSet abandon_silent_gaps(Peer& peer, uint8_t worker_index,
                                         const paths::FenceRequest& fence);
   protocol::Time get_deadline() const { return deadline_; }
+  bool has_open_gaps() const { return !gaps_.empty(); }
 
   void save(state::Engine& saved) const;
   void restore(const state::Engine& saved);

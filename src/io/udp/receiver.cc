@@ -163,6 +163,10 @@ Receiver::Message Receiver::parse_message(mmsghdr& header) const {
        control = CMSG_NXTHDR(&header.msg_hdr, control)) {
     if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TOS) {
       message.packet.ecn = *CMSG_DATA(control) & wire::kEcnMask;
+    } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TTL) {
+      int ttl = 0;
+      std::memcpy(&ttl, CMSG_DATA(control), sizeof(ttl));
+      message.packet.ttl = ttl;
     } else if (control->cmsg_level == IPPROTO_UDP && control->cmsg_type == UDP_GRO) {
       int segment_size = 0;
       std::memcpy(&segment_size, CMSG_DATA(control), sizeof(segment_size));

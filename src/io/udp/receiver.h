@@ -72,7 +72,7 @@ class Receiver {
   struct Slot {
     iovec vector;
     sockaddr_in source;
-    alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(int))> control;
+    alignas(cmsghdr) std::array<char, 3 * CMSG_SPACE(sizeof(int))> control;
   };
 
   void read_socket(size_t max_count);

@@ -1,0 +1,231 @@
+// The first step of the receive path, at an uplink's ingress. It admits a packet only if overlayd
+// would do nothing but deliver it to one guest. It punts all others, also those that a rule denies.
+//
+// An admitted packet goes on through the IP stack to its network's VXLAN device, which handles
+// checksums, fragments, ECN, aggregates and GRO. Only a packet that needs none of that is
+// decapsulated here.
+#pragma once
+
+#include "bridge/fast_path/receive_delivery.h"
+#include "bridge/fast_path/receive_punt.h"
+#include "wire/inner_frame.h"
+
+#pragma clang attribute push([[gnu::always_inline]], apply_to = function)
+namespace overlay::bridge::bpf {
+
+/// A result of admit_packet() that is no tc action.
+inline constexpr int kPunt = -2;
+
+inline bool is_allowed(const datapath::ReceiveSource& source,
+                       const datapath::ReceiveDestination& destination) {
+  if (source.policy_id != destination.policy_id) {
+    return false;
+  }
+#pragma unroll
+  for (uint32_t index = 0; index < datapath::kRuleWordCount; ++index) {
+    if (const uint64_t matches = source.rules[index] & destination.rules[index]) {
+      return (matches & -matches & destination.allowing_rules[index]) != 0;
+    }
+  }
+  return destination.allows_by_default != 0;
+}
+
+/// True if the packet has no option, or exactly that of the inventory's tags. The rules then see
+/// the same tags in both cases. Sets `option_sum` to its sum_words().
+inline bool check_option(const __sk_buff* skb, const TunnelPacket& packet,
+                         const datapath::ReceiveSource& source, uint64_t& option_sum) {
+  option_sum = 0;
+  uint64_t size = packet.get_option_size();
+  if (size == 0) {
+    return true;
+  }
+  if (size != source.option_size) {
+    return false;
+  }
+  uint64_t option[datapath::kMaxOptionSize / 8] = {};
+  --size;
+  asm volatile("" : "+r"(size));
+  load_bytes(skb, packet.udp_offset + kTunnelHeaderSize, option, size % sizeof option + 1);
+  uint64_t difference = 0;
+#pragma unroll
+  for (size_t index = 0; index < datapath::kMaxOptionSize / 8; ++index) {
+    difference |= option[index] ^ source.option[index];
+    option_sum += (option[index] & 0xffffffff) + (option[index] >> 32);
+  }
+  return difference == 0;
+}
+
+/// False if overlayd would drop or count the packet for its ECN fields, or find the inner one
+/// elsewhere than Linux does.
+inline bool has_ordinary_ecn(uint8_t outer_ecn, const InnerFrame& frame, bool is_parsed) {
+  if (!is_parsed) {
+    return outer_ecn == kNotEct || outer_ecn == kEct0;
+  }
+  return outer_ecn == kNotEct || !is_unused_ecn(outer_ecn, frame.traffic_class & kEcnMask);
+}
+
+/// Checks what depends on no table.
+inline bool is_ordinary_packet(const __sk_buff* skb, const TunnelPacket& packet,
+                               const InnerFrame& frame, bool is_parsed) {
+  const uint32_t frame_offset = packet.get_frame_offset();
+  const uint32_t end_offset = kEthernetHeaderSize + packet.get_ip_size();
+  if (!packet.has_plain_header() || end_offset < frame_offset + kEthernetHeaderSize ||
+      frame.max_segment_size > kMaxFrameSize ||
+      !has_ordinary_ecn(packet.get_ecn(), frame, is_parsed)) {
+    return false;
+  }
+  if (packet.is_fragment()) {
+    return !packet.is_geneve &&
+           packet.get_udp_size() <= kTunnelHeaderSize + static_cast<uint32_t>(kMaxFrameSize);
+  }
+  return end_offset == skb->len && packet.udp_offset + packet.get_udp_size() == end_offset &&
+         !(packet.is_geneve && packet.has_ip_options()) &&
+         (skb->gso_size == 0 || is_merged_inside_tunnel(skb, frame_offset));
+}
+
+/// Also creates the path's PathDeliveries.
+inline bool is_path_open(datapath::ReceiveTables& tables, datapath::ReceivePeer& peer,
+                         const Admission& admission, uint64_t now_ns) {
+  const ReceivePath path = admission.path;
+  if (!admission.is_leased) {
+    constexpr uint64_t kTimeResolutionNs = 1'000'000;
+    if (load_once(peer.kernel_packet_time_ns) + kTimeResolutionNs < now_ns) {
+      peer.kernel_packet_time_ns = now_ns;
+    }
+    return path.get_format() == kVxlan && load_once(peer.accepts_kernel_ports) != 0;
+  }
+  if (!path.is_in(peer.granted_paths)) {
+    return false;
+  }
+  if (!path.is_in(peer.recorded_paths)) {
+    const datapath::DeliveryKey key = {peer.address, path.get_worker(), path.get_id()};
+    call_helper<BPF_FUNC_map_update_elem>(&delivery_map, &key, &tables.no_deliveries,
+                                          uint64_t{BPF_NOEXIST});
+    if (find_value(delivery_map, key) == nullptr) {
+      return false;
+    }
+    __sync_fetch_and_or(&get_element(peer.recorded_paths, path.get_worker()), 1U << path.get_id());
+  }
+  return true;
+}
+
+/// Returns the slot of the port's guest if the fast path may deliver to it, or else 0.
+inline uint32_t find_open_slot(datapath::ReceivePort& port, const datapath::EndpointKey& key) {
+  const uint32_t* entry = find_value(address_map, {key.mac, key.vni, 0});
+  const uint32_t slot_index = entry != nullptr ? *entry & kSlotMask : 0;
+  Slot* slot = find_value(slot_map, slot_index);
+  if (slot == nullptr || slot->mac != key.mac || slot->location != kLocal ||
+      slot->tunnel_ifindex == 0 || get_port_mode(slot_index) == kSlowPath ||
+      load_once(port.mac) != key.mac || load_once(port.vni) != key.vni) {
+    return 0;
+  }
+  if (load_once(port.slot) != slot_index) {
+    port.slot = slot_index;
+  }
+  return slot_index;
+}
+
+/// True if neither the IP stack nor the VXLAN device would do anything for the parsed `frame`, and
+/// they have none of its group that it could overtake.
+inline bool may_skip_stack(__sk_buff* skb, const TunnelPacket& packet, const InnerFrame& frame,
+                           const datapath::FlowGroup& group) {
+  constexpr uint32_t kPacketForHost = 0;
+  // Larger TCP segments gain more from GRO.
+  constexpr uint32_t kMaxTcpFrameSize = 512;
+  const uint8_t ecn = packet.get_ecn();
+  if (skb->gso_size != 0 || skb->pkt_type != kPacketForHost || skb->vlan_present != 0 ||
+      packet.is_fragment() || packet.has_ip_options() || !packet.has_valid_ip_checksum() ||
+      (ecn != kNotEct && ecn != (frame.traffic_class & kEcnMask)) ||
+      load_once(reinterpret_cast<const uint64_t&>(group.admitted_counts)) != 0) {
+    return false;
+  }
+  if (frame.protocol == kProtocolTcp) {
+    uint8_t flags = 0;
+    load_bytes(skb, packet.get_frame_offset() + frame.header_size + kTcpFlagsOffset, &flags, 1);
+    if (frame.max_segment_size > kMaxTcpFrameSize || (flags & kTcpSynFlag) != 0) {
+      return false;
+    }
+  }
+  // The query fails unless the device has verified the checksum.
+  return !packet.has_checksum() ||
+         call_helper<BPF_FUNC_csum_level>(skb, uint64_t{BPF_CSUM_LEVEL_QUERY}) >= 0;
+}
+
+/// Returns kPunt, after counting the packet, or what the classifier must return.
+inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
+  datapath::ReceiveTables* tables = find_value(receive_map, 0);
+  if (tables == nullptr || load_once(tables->expiry_ns) == 0) {
+    return kPunt;
+  }
+  if (may_be_datagram_run(skb, packet)) {
+    punt_datagram_run(skb, *tables, packet);
+    return kPunt;
+  }
+  InnerFrame frame;
+  const bool is_parsed = parse_received_frame(skb, packet.get_frame_offset(), frame);
+  const datapath::EndpointKey destination_key = {frame.destination, packet.get_vni()};
+  const datapath::ReceiveDestination* destination = find_value(local_vm_map, destination_key);
+  if (destination == nullptr) {
+    return kPunt;
+  }
+  const datapath::EndpointKey source_key = {frame.source, destination_key.vni};
+  const datapath::ReceiveSource* source = find_value(source_map, source_key);
+  const uint16_t source_port = packet.get_source_port();
+  const Admission admission = {.port_index = destination->port_index % datapath::kReceivePortCount,
+                               .peer_index = source != nullptr ? source->peer_index : 0U,
+                               .path = ReceivePath::from_port(source_port, packet.is_geneve),
+                               .period = load_once(tables->period),
+                               .is_leased = is_lane_port(source_port)};
+  datapath::ReceivePort& port = get_element(tables->ports, admission.port_index);
+  datapath::ReceivePeer& peer = get_element(tables->peers, admission.peer_index);
+  datapath::FlowGroup& group = get_element(port.groups, datapath::select_flow_group(frame.source));
+  const ReceiveMode mode = get_receive_mode(packet.is_geneve);
+  const uint64_t now_ns = get_time_ns();
+  uint64_t option_sum = 0;
+  // The record of a path's last frame would lack a VLAN tag, which Linux moves out of the data.
+  const bool is_tagged =
+      frame.ether_type == kEtherTypeVlan || frame.ether_type == kEtherTypeServiceVlan;
+  const bool is_admissible =
+      source != nullptr && destination->is_open != 0 && mode != kReceiveSlow &&
+      state.owner == kOwnerDaemon && now_ns < load_once(tables->expiry_ns) &&
+      source->host == packet.get_source() && load_once(peer.address) == packet.get_source() &&
+      !(is_tagged && admission.is_leased) && is_allowed(*source, *destination) &&
+      check_option(skb, packet, *source, option_sum) &&
+      load_once(source->key.mac) == source_key.mac &&
+      load_once(source->key.vni) == source_key.vni &&
+      load_once(destination->key.mac) == destination_key.mac &&
+      load_once(destination->key.vni) == destination_key.vni &&
+      is_ordinary_packet(skb, packet, frame, is_parsed) &&
+      is_path_open(*tables, peer, admission, now_ns);
+  const uint32_t slot_index = is_admissible ? find_open_slot(port, destination_key) : 0;
+  if (slot_index == 0 || has_outstanding_punts(group)) {
+    if (slot_index != 0 && load_once(group.is_overloaded) != 0) {
+      count_for_port(port, datapath::kKernelOverloadDrops, frame.segment_count);
+      return kDrop;
+    }
+    count_punt(group, admission.period, frame.segment_count);
+    mark_punt(skb, *tables, packet, admission.period, /*is_follower=*/slot_index != 0);
+    return kPunt;
+  }
+  if (mode == kReceiveDirect && is_parsed && get_port_mode(slot_index) == kBypassPath &&
+      may_skip_stack(skb, packet, frame, group)) {
+    Slot* slot = find_value(slot_map, slot_index);
+    if (slot == nullptr || !decapsulate_packet(skb, packet, frame) ||
+        !finish_delivery(skb, *tables, port, admission, frame, slot_index)) {
+      return kDrop;
+    }
+    count_kernel_frames(kReceivedByBypass, 1);
+    skb->priority = kBypassPriority | packet.get_vni();
+    return redirect_packet(slot->ifindex, 0);
+  }
+  if (packet.is_geneve && !convert_to_vxlan(skb, packet, option_sum, state.vxlan_port)) {
+    return kDrop;
+  }
+  note_traffic(*tables);
+  __sync_fetch_and_add(&get_element(group.admitted_counts, admission.period), frame.segment_count);
+  admission.write_to(skb);
+  return kContinue;
+}
+
+}  // namespace overlay::bridge::bpf
+#pragma clang attribute pop

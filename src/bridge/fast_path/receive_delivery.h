@@ -1,0 +1,115 @@
+// The last step of the receive path. No queue lies between it and the guest's port.
+#pragma once
+
+#include "bridge/classifier/frames.h"
+#include "bridge/fast_path/eligibility.h"
+#include "bridge/fast_path/receive_maps.h"
+#include "bridge/fast_path/receive_mss.h"
+
+#pragma clang attribute push([[gnu::always_inline]], apply_to = function)
+namespace overlay::bridge::bpf {
+
+/// Returns false if the path has lost its grant since the packet was admitted.
+inline bool record_delivery(const __sk_buff* skb, datapath::ReceivePeer& peer, ReceivePath path,
+                            uint32_t segment_count) {
+  datapath::PathDeliveries* deliveries =
+      find_value(delivery_map, {peer.address, path.get_worker(), path.get_id()});
+  if (deliveries == nullptr) {
+    return false;
+  }
+  // The engine revokes the grant and then reads this count, so one of the two sees the other. Only
+  // an operation whose result is used is a barrier.
+  uint32_t started_count = __sync_fetch_and_add(&deliveries->started_count, 1);
+  asm volatile("" : "+r"(started_count));
+  if (!path.is_in(peer.granted_paths)) {
+    __sync_fetch_and_add(&deliveries->started_count, -1);
+    return false;
+  }
+  constexpr uint64_t kMaxSize = sizeof deliveries->last_headers;
+  uint64_t last_index = (skb->len < kMaxSize ? skb->len : kMaxSize) - 1;
+  asm volatile("" : "+r"(last_index));
+  load_bytes(skb, 0, deliveries->last_headers.data(), last_index % kMaxSize + 1);
+  deliveries->last_frame_size = skb->len;
+  deliveries->last_time_ns = get_time_ns();
+  __sync_fetch_and_add(&deliveries->frame_count, segment_count);
+  __sync_fetch_and_add(&deliveries->packet_count, 1);
+  return true;
+}
+
+/// Counts the decapsulated `frame`, and addresses it to the guest of `slot_index`. Returns false if
+/// it must be dropped.
+inline bool finish_delivery(__sk_buff* skb, datapath::ReceiveTables& tables,
+                            datapath::ReceivePort& port, const Admission& admission,
+                            const InnerFrame& frame, uint32_t slot_index) {
+  if (admission.is_leased && !record_delivery(skb, get_element(tables.peers, admission.peer_index),
+                                              admission.path, frame.segment_count)) {
+    count_for_port(port, datapath::kKernelFencedDrops, frame.segment_count);
+    return false;
+  }
+  count_for_port(port, datapath::kKernelReceivedVxlan + admission.path.get_format(),
+                 frame.segment_count);
+  count_for_port(port, datapath::kKernelReceivedBytes,
+                 skb->len + (frame.segment_count - 1) * frame.header_size);
+  note_traffic(tables);
+  skb->tc_index = kDeliveryFlag | slot_index;
+  return true;
+}
+
+/// For the egress of `port`. Returns its network's VXLAN device if an uplink's hook has sent the
+/// frame in place of that, or else null.
+inline const SteeringDevice* find_bypassed_tunnel(__sk_buff* skb, const SteeringDevice& port) {
+  if (skb->priority != (kBypassPriority | port.vni) ||
+      skb->tc_index != (kDeliveryFlag | port.slot)) {
+    return nullptr;
+  }
+  skb->priority = 0;
+  Slot* slot = find_value(slot_map, port.slot);
+  return slot != nullptr ? find_value(device_map, slot->tunnel_ifindex) : nullptr;
+}
+
+/// For the ingress of a VXLAN device, if get_admitted_verdict() is not 0.
+inline int deliver_admitted_frame(__sk_buff* skb, State& state, const SteeringDevice& tunnel) {
+  datapath::ReceiveTables* tables = find_value(receive_map, 0);
+  if (tables == nullptr) {
+    return kDrop;
+  }
+  const Admission admission = Admission::take_from(skb);
+  datapath::ReceivePort& port = get_element(tables->ports, admission.port_index);
+  InnerFrame frame;
+  parse_received_frame(skb, 0, frame);
+  const uint32_t slot_index = load_once(port.slot) & kSlotMask;
+  Slot* slot = find_value(slot_map, slot_index);
+  if (port.mac != frame.destination || port.vni != tunnel.vni || slot == nullptr ||
+      slot->mac != frame.destination || slot->tunnel_ifindex != skb->ifindex) {
+    return count_drop(state, kNoPort);
+  }
+  datapath::FlowGroup& group = get_element(port.groups, datapath::select_flow_group(frame.source));
+  if (const uint32_t oldest_period = load_once(tables->oldest_period);
+      datapath::is_live_period(admission.period, oldest_period)) {
+    __sync_fetch_and_add(&get_element(group.admitted_counts, admission.period),
+                         -frame.segment_count);
+  } else if (const uint32_t age = (oldest_period - admission.period) % datapath::kPeriodModulus;
+             static_cast<int32_t>(load_once(group.last_punt_period) + age - oldest_period) >= 0) {
+    // overlayd has stopped waiting for this frame, and may have delivered a later one.
+    count_for_port(port, datapath::kKernelOverloadDrops, frame.segment_count);
+    return kDrop;
+  }
+  if (!finish_delivery(skb, *tables, port, admission, frame, slot_index)) {
+    return kDrop;
+  }
+  if (const uint32_t max_frame_size = load_once(port.max_frame_size);
+      max_frame_size != 0 && skb->gso_size == 0 && frame.protocol != kProtocolUdp &&
+      overlay_clamp_mss(skb, max_frame_size) != 0) {
+    count_for_port(port, datapath::kKernelClampedCount, 1);
+  }
+  if (get_port_mode(slot_index) == kBypassPath) {
+    count_kernel_frames(kReceivedByBypass, frame.segment_count);
+    return redirect_packet(slot->ifindex, 0);
+  }
+  count_kernel_frames(kReceivedByBridge, frame.segment_count);
+  save_tc_index(skb);
+  return kContinue;
+}
+
+}  // namespace overlay::bridge::bpf
+#pragma clang attribute pop

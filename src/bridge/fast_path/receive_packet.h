@@ -1,0 +1,177 @@
+// The outer headers of a received tunnel packet, and the changes that the classifier makes to them.
+#pragma once
+
+#include "bridge/fast_path/receive_maps.h"
+
+#pragma clang attribute push([[gnu::always_inline]], apply_to = function)
+namespace overlay::bridge::bpf {
+
+inline constexpr uint16_t kGeneveUdpPort = kFormatHistory[1].udp_port;
+inline constexpr uint32_t kVxlanFirstWord = 0x08000000;
+/// Without the option length.
+inline constexpr uint32_t kGeneveFirstWord = 0x00006558;
+inline constexpr uint32_t kGeneveOptionLengthMask = 0x3f000000;
+
+/// Folds a one's-complement sum to 16 bits.
+inline uint16_t fold_sum(uint64_t sum) {
+  sum = (sum & 0xffffffff) + (sum >> 32);
+  sum = (sum & 0xffff) + (sum >> 16);
+  sum = (sum & 0xffff) + (sum >> 16);
+  return (sum & 0xffff) + (sum >> 16);
+}
+
+/// Returns the sum of `kSize` bytes in the byte order of a stored checksum.
+template <size_t kSize>
+uint64_t sum_words(const uint8_t* bytes) {
+  uint64_t sum = 0;
+#pragma unroll
+  for (size_t offset = 0; offset < kSize; offset += 4) {
+    uint32_t word;
+    __builtin_memcpy(&word, __builtin_assume_aligned(bytes + offset, 4), sizeof word);
+    sum += word;
+  }
+  return sum;
+}
+
+struct TunnelPacket {
+  /// The IPv4 header without its options, and then the UDP and tunnel headers.
+  alignas(8) uint8_t headers[kIpv4HeaderSize + kTunnelHeaderSize];
+  uint32_t udp_offset;
+  bool is_geneve;
+
+  const uint8_t* get_ip() const { return headers; }
+  const uint8_t* get_udp() const { return headers + kIpv4HeaderSize; }
+  uint32_t get_ip_size() const { return load_big_endian<uint16_t>(headers + 2); }
+  bool is_fragment() const {
+    return (load_big_endian<uint16_t>(headers + 6) & kMoreFragments) != 0;
+  }
+  uint8_t get_ecn() const { return headers[1] & kEcnMask; }
+  Ipv4Address get_source() const { return load_big_endian<Ipv4Address>(headers + 12); }
+  uint16_t get_source_port() const { return load_big_endian<uint16_t>(get_udp()); }
+  uint32_t get_udp_size() const { return load_big_endian<uint16_t>(get_udp() + 4); }
+  bool has_checksum() const { return load_big_endian<uint16_t>(get_udp() + 6) != 0; }
+  uint32_t get_first_word() const { return load_big_endian<uint32_t>(get_udp() + 8); }
+  uint32_t get_vni() const { return load_big_endian<uint32_t>(get_udp() + 12) >> 8; }
+  uint32_t get_option_size() const { return is_geneve ? (get_udp()[8] & 0x3f) * 4 : 0; }
+  uint32_t get_frame_offset() const { return udp_offset + kTunnelHeaderSize + get_option_size(); }
+  bool has_ip_options() const { return udp_offset != kEthernetHeaderSize + kIpv4HeaderSize; }
+  bool has_valid_ip_checksum() const {
+    return fold_sum(sum_words<kIpv4HeaderSize>(headers)) == 0xffff;
+  }
+
+  /// True if no flag or reserved bit is set. Linux drops a VXLAN packet with one.
+  bool has_plain_header() const {
+    return get_udp()[15] == 0 &&
+           (is_geneve ? (get_first_word() & ~kGeneveOptionLengthMask) == kGeneveFirstWord
+                      : get_first_word() == kVxlanFirstWord);
+  }
+};
+
+/// True if `skb` may be a run of whole datagrams, as UDP segmentation offload and UDP GRO make
+/// them. Each has its own tunnel header, and may be another tenant's. Both features need a
+/// checksum. The first inner header proves nothing, because a guest chooses its lengths.
+inline bool may_be_datagram_run(const __sk_buff* skb, const TunnelPacket& packet) {
+  alignas(4) uint8_t second[4];
+  if (skb->gso_size == 0 || !packet.has_checksum() || !is_lane_port(packet.get_source_port()) ||
+      load_bytes(skb, packet.udp_offset + kUdpHeaderSize + skb->gso_size, second, sizeof second) !=
+          0) {
+    return false;
+  }
+  // Release 0.4.0 has a number in the second byte.
+  const uint32_t word = load_big_endian<uint32_t>(second) & 0xff00ffff;
+  return packet.is_geneve ? (word & ~kGeneveOptionLengthMask) == kGeneveFirstWord
+                          : word == kVxlanFirstWord;
+}
+
+/// True if GRO or a sender behind a veth pair has made one inner packet of several. The datagrams
+/// of outer UDP segmentation each have their own inner header, and overlayd's socket splits those.
+inline bool is_merged_inside_tunnel(const __sk_buff* skb, uint32_t frame_offset) {
+  if (skb->gso_size == 0) {
+    return false;
+  }
+  alignas(8) uint8_t frame[kEthernetHeaderSize + 6];
+  load_bytes(skb, frame_offset, frame, sizeof frame);
+  const uint8_t* ip = frame + kEthernetHeaderSize;
+  const auto ether_type = load_big_endian<uint16_t>(ip - 2);
+  const uint32_t ip_size = skb->len - frame_offset - kEthernetHeaderSize;
+  if (ether_type == kEtherTypeIpv4) {
+    return load_big_endian<uint16_t>(ip + 2) == ip_size;
+  }
+  return ether_type != kEtherTypeIpv6 ||
+         load_big_endian<uint16_t>(ip + 4) + kIpv6HeaderSize == ip_size;
+}
+
+/// True if a classifier behind a veth pair has left the inner checksum to an offload. No helper
+/// tells that, but Linux ignores an update of a checksum in such a packet.
+inline bool has_unfinished_checksum(__sk_buff* skb, const TunnelPacket& packet) {
+  if (packet.has_checksum()) {
+    return false;
+  }
+  const uint32_t offset = packet.udp_offset + 6;
+  uint16_t checksum = 0;
+  replace_l4_checksum(skb, offset, 0, 1, sizeof checksum);
+  load_bytes(skb, offset, &checksum, sizeof checksum);
+  if (checksum == 0) {
+    return true;
+  }
+  checksum = 0;
+  store_bytes(skb, offset, &checksum, sizeof checksum, 0);
+  return false;
+}
+
+inline void set_outer_ttl(__sk_buff* skb, const TunnelPacket& packet, uint8_t ttl) {
+  constexpr uint32_t kTtlOffset = 8;
+  const auto old_word = swap_big_endian(load_big_endian<uint16_t>(packet.get_ip() + kTtlOffset));
+  const auto word = swap_big_endian<uint16_t>(ttl << 8 | kProtocolUdp);
+  store_bytes(skb, kEthernetHeaderSize + kTtlOffset, &word, sizeof word, 0);
+  call_helper<BPF_FUNC_l3_csum_replace>(skb, kEthernetHeaderSize + kTtlOffset + 2,
+                                        uint64_t{old_word}, uint64_t{word}, sizeof word);
+}
+
+inline long shrink_packet(__sk_buff* skb, uint32_t size, bpf_adj_room_mode mode, uint64_t flags) {
+  return call_helper<BPF_FUNC_skb_adjust_room>(skb, -static_cast<int32_t>(size), mode,
+                                               flags | BPF_F_ADJ_ROOM_FIXED_GSO);
+}
+
+/// Makes VXLAN of a Geneve packet without IP options. `option_sum` is sum_words() of its option.
+/// Both checksums change by the difference, so the IP stack still detects a corrupted packet.
+inline bool convert_to_vxlan(__sk_buff* skb, TunnelPacket& packet, uint64_t option_sum,
+                             uint16_t vxlan_port) {
+  const uint32_t option_size = packet.get_option_size();
+  if (option_size != 0 &&
+      shrink_packet(skb, option_size, BPF_ADJ_ROOM_NET, BPF_F_ADJ_ROOM_NO_CSUM_RESET) != 0) {
+    return false;
+  }
+  uint8_t* ip = packet.headers;
+  uint8_t* udp = ip + kIpv4HeaderSize;
+  const auto add_to_checksum =
+      [](uint8_t * field, uint64_t removed_sum, uint64_t added_sum) __attribute__((always_inline)) {
+    auto* checksum = reinterpret_cast<uint16_t*>(field);
+    *checksum = fold_sum(*checksum + removed_sum + (fold_sum(added_sum) ^ 0xffff));
+  };
+  const uint64_t size_change = swap_big_endian<uint16_t>(option_size);
+  store_big_endian<uint16_t>(ip + 2, packet.get_ip_size() - option_size);
+  add_to_checksum(ip + 10, size_change, 0);
+  const uint64_t old_sum = sum_words<kTunnelHeaderSize>(udp);
+  store_big_endian<uint16_t>(udp + 2, vxlan_port);
+  store_big_endian<uint16_t>(udp + 4, packet.get_udp_size() - option_size);
+  store_big_endian<uint32_t>(udp + kUdpHeaderSize, kVxlanFirstWord);
+  if (packet.has_checksum()) {
+    // The pseudo-header has the length too. A folded sum is never 0.
+    add_to_checksum(udp + 6, old_sum + option_sum + size_change, sum_words<kTunnelHeaderSize>(udp));
+  }
+  return store_bytes(skb, kEthernetHeaderSize, packet.headers, sizeof packet.headers,
+                     BPF_F_RECOMPUTE_CSUM) == 0;
+}
+
+/// Leaves only the inner `frame`, which must not be an aggregate.
+inline bool decapsulate_packet(__sk_buff* skb, const TunnelPacket& packet,
+                               const InnerFrame& frame) {
+  alignas(8) uint8_t header[kEthernetHeaderSize];
+  write_ethernet_header(header, frame.destination, frame.source, frame.ether_type);
+  return shrink_packet(skb, packet.get_frame_offset(), BPF_ADJ_ROOM_MAC, 0) == 0 &&
+         store_bytes(skb, 0, header, sizeof header, 0) == 0;
+}
+
+}  // namespace overlay::bridge::bpf
+#pragma clang attribute pop

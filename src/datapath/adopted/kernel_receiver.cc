@@ -1,0 +1,223 @@
+#include "datapath/adopted/kernel_receiver.h"
+
+#include "datapath/adopted/punt_tracker.h"
+#include "datapath/adopted/receive_publisher.h"
+#include "datapath/pipeline.h"
+
+namespace overlay::datapath {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A packet takes microseconds from the classifier to a socket or through a VXLAN device. A group
+/// that has lost a packet on that way stays on the slow path for one to two of these.
+constexpr protocol::Duration kPeriodDuration = 50ms;
+constexpr protocol::Duration kTrafficReportInterval = 10ms;
+
+static_assert(protocol::kPathCount <= 32 &&
+              sizeof(PathDeliveries::last_headers) == kRecordedHeadersSize);
+
+protocol::Time to_time(uint64_t time_ns) { return protocol::Time(protocol::Duration(time_ns)); }
+
+}  // namespace
+
+KernelReceiver::KernelReceiver(Pipeline& pipeline, Uplink& uplink, EngineObserver& observer)
+    : pipeline_(pipeline), uplink_(uplink), observer_(observer) {}
+
+KernelReceiver::~KernelReceiver() = default;
+
+void KernelReceiver::set_maps(std::shared_ptr<ReceiveMaps> maps) {
+  Context& context = pipeline_.context;
+  collect_counters();
+  publisher_.reset();
+  punts_.reset();
+  // The classifier knows only VXLAN and Geneve.
+  maps_ = wire::kGeneration == 0 ? std::move(maps) : nullptr;
+  context.receive_offload = maps_ ? static_cast<ReceiveOffload*>(this) : nullptr;
+  if (!maps_) {
+    return;
+  }
+  punts_ = std::make_unique<PuntTracker>(context, pipeline_.ports, uplink_, *maps_, [this] {
+    return pipeline_.repair_receiver.has_open_gaps();
+  });
+  period_started_at_ = traffic_reported_at_ = context.now;
+  is_draining_ = false;
+  if (context.config.worker_index == 0) {
+    publisher_ =
+        std::make_unique<ReceivePublisher>(context, pipeline_.tables, pipeline_.responder, *maps_);
+    publisher_->visit_ports([](ReceivePort& port) {
+      for (FlowGroup& group : port.groups) {
+        std::atomic_ref(group.is_overloaded).store(0);
+      }
+    });
+    // An earlier process may have left counts.
+    std::atomic_ref(maps_->tables->has_traffic).store(1);
+    // The classifier must count punts from this period on.
+    uint64_t no_expiry = 0;
+    std::atomic_ref(maps_->tables->expiry_ns).compare_exchange_strong(no_expiry, 1);
+  }
+}
+
+void KernelReceiver::follow_update(const schema::TableUpdate& update) {
+  if (publisher_) {
+    publisher_->follow_update(update);
+  }
+}
+
+void KernelReceiver::follow_vm(VmKey key) {
+  if (publisher_) {
+    publisher_->follow_vm(key);
+  }
+}
+
+void KernelReceiver::follow_assignment() {
+  if (publisher_) {
+    publisher_->follow_assignment();
+  }
+}
+
+void KernelReceiver::collect_counters() {
+  if (publisher_) {
+    publisher_->collect_counters();
+  }
+}
+
+void KernelReceiver::track_punts(std::span<const InboundPacket> packets) {
+  if (punts_->begin_batch(packets) && maps_->is_idle.load() && maps_->is_idle.exchange(false)) {
+    observer_.wake_worker(0);
+  }
+}
+
+void KernelReceiver::release_punts() { punts_->finish_batch(); }
+
+protocol::Time KernelReceiver::compute_deadline() const {
+  protocol::Time deadline = punts_->get_deadline();
+  if (!pipeline_.context.policy.is_joined) {
+    deadline = std::min(deadline, traffic_reported_at_ + kTrafficReportInterval);
+  }
+  return publisher_ ? std::min({deadline, publisher_->get_deadline(), get_period_deadline()})
+                    : deadline;
+}
+
+void KernelReceiver::run_timers() {
+  const Context& context = pipeline_.context;
+  if (context.now < get_deadline()) {
+    return;
+  }
+  if (punts_->run_timers()) {
+    observer_.wake_worker(0);
+  }
+  if (!context.policy.is_joined && context.now >= traffic_reported_at_ + kTrafficReportInterval) {
+    report_kernel_traffic();
+  }
+  if (publisher_) {
+    publisher_->run_timers();
+    if (context.now >= get_period_deadline()) {
+      advance_period();
+    }
+  }
+}
+
+protocol::Time KernelReceiver::get_period_deadline() const {
+  if (is_draining_) {
+    const auto drains =
+        std::span(maps_->confirmed_drains).first(pipeline_.context.config.worker_count);
+    const bool is_drained = std::ranges::all_of(
+        drains, [&](const auto& drain) { return drain.load() == maps_->requested_drain.load(); });
+    return is_drained ? protocol::kDistantPast : protocol::kNever;
+  }
+  return maps_->is_idle && !publisher_->has_waiting_destinations()
+             ? protocol::kNever
+             : period_started_at_ + kPeriodDuration;
+}
+
+void KernelReceiver::advance_period() {
+  const Context& context = pipeline_.context;
+  ReceiveTables& tables = *maps_->tables;
+  if (std::exchange(is_draining_, false)) {
+    expire_period();
+  } else if (tables.oldest_period != tables.period) {
+    is_draining_ = true;
+    ++maps_->requested_drain;
+    for (uint32_t worker = 0; worker < context.config.worker_count; ++worker) {
+      observer_.wake_worker(worker);
+    }
+    return;
+  }
+  period_started_at_ = context.now;
+  maps_->is_idle = std::atomic_ref(tables.has_traffic).exchange(0) == 0 &&
+                   !publisher_->has_waiting_destinations();
+  if (!maps_->is_idle) {
+    ++std::atomic_ref(tables.period);
+  }
+}
+
+void KernelReceiver::expire_period() {
+  ReceiveTables& tables = *maps_->tables;
+  const uint32_t parity = std::atomic_ref(tables.oldest_period).exchange(tables.period) % 2;
+  publisher_->visit_ports([&](ReceivePort& port) {
+    for (FlowGroup& group : port.groups) {
+      std::atomic_ref(group.punted_counts[parity]).store(0, std::memory_order_release);
+      std::atomic_ref(group.admitted_counts[parity]).store(0, std::memory_order_release);
+    }
+  });
+  publisher_->on_period_expired();
+}
+
+void KernelReceiver::report_kernel_traffic() {
+  const protocol::Time start_time =
+      std::exchange(traffic_reported_at_, pipeline_.context.now) - kTrafficReportInterval / 2;
+  for (const auto& [address, peer] : pipeline_.tables.get_peers()) {
+    if (ReceivePeer* entry = peer->is_unmanaged() ? maps_->find_peer(address) : nullptr;
+        entry != nullptr &&
+        to_time(std::atomic_ref(entry->kernel_packet_time_ns).load()) > start_time) {
+      peer->on_frame_received({.source = address, .format = wire::kVxlan}, {});
+    }
+  }
+}
+
+void KernelReceiver::grant_paths(wire::Ipv4Address peer, uint8_t sender_worker,
+                                 protocol::PathSet paths) {
+  if (ReceivePeer* entry = paths != 0 ? maps_->get_or_add_peer(peer) : maps_->find_peer(peer)) {
+    std::atomic_ref(entry->granted_paths.at(sender_worker)).store(paths);
+  }
+}
+
+bool KernelReceiver::is_revocation_complete(wire::Ipv4Address peer, uint8_t sender_worker) {
+  ReceivePeer* entry = maps_->find_peer(peer);
+  if (entry == nullptr) {
+    return true;
+  }
+  bool is_complete = true;
+  protocol::visit_paths(std::atomic_ref(entry->recorded_paths.at(sender_worker)).load() &
+                            ~std::atomic_ref(entry->granted_paths[sender_worker]).load(),
+                        [&](protocol::PathId path) {
+                          const std::optional<PathDeliveries> deliveries =
+                              maps_->deliveries->find_entry({peer, sender_worker, path});
+                          is_complete &=
+                              !deliveries || deliveries->started_count == deliveries->packet_count;
+                        });
+  return is_complete;
+}
+
+OffloadedDeliveries KernelReceiver::read_deliveries(wire::Ipv4Address peer, uint8_t sender_worker,
+                                                    protocol::PathId path) {
+  ReceivePeer* entry = maps_->find_peer(peer);
+  const std::optional<PathDeliveries> deliveries =
+      entry != nullptr && protocol::has_path(
+                              std::atomic_ref(entry->recorded_paths.at(sender_worker)).load(), path)
+          ? maps_->deliveries->find_entry({peer, sender_worker, path})
+          : std::nullopt;
+  if (!deliveries || deliveries->started_count == 0) {
+    return {};
+  }
+  const bool is_consistent = deliveries->started_count == deliveries->packet_count;
+  return {.frame_count = deliveries->frame_count,
+          .packet_count = deliveries->packet_count,
+          .last_delivered_at =
+              is_consistent ? to_time(deliveries->last_time_ns) : pipeline_.context.now,
+          .last_frame_size = is_consistent ? deliveries->last_frame_size : 0,
+          .last_headers = deliveries->last_headers};
+}
+
+}  // namespace overlay::datapath
