@@ -62,4 +62,4 @@ admits only one new port in that state, whatever its address.
 | A source filter at the prerouting priority -400 saw masked addresses, and dropped every IPv4 fragment | `take-over` refuses chains from -402 to -398. Linux orders hooks of one priority by their age, so none can be placed directly beside the reassembly |
 | A VM's shutdown blocked another overlay's bridge with the same VNI on port 8472, although it had the alias `overlay-host-bridge` | The alias exempts it |
 
-[A fragment's class](bugs/conntrack-changes-fragment-class.md) and [a host-only bridge with only new ports](bugs/restarted-guests-of-host-bridge.md) remain open.
+[A fragment's class](bugs/conntrack-changes-fragment-class.md) and [a host-only bridge with only new ports](bugs/restarted-guests-of-host-bridge.md) were fixed later.

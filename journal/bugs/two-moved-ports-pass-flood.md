@@ -1,6 +1,6 @@
 # While overlayd is down, one flood passes between two ports that come from other bridges
 
-Status: fixed on kernels with `CONFIG_NFT_BRIDGE_META`, such as Debian's, and open on others. Severity 1. Found by a developer. The rest of [moved-port-passes-unlisted-source](moved-port-passes-unlisted-source.md).
+Status: fixed on kernels with `CONFIG_NFT_BRIDGE_META`, such as Debian's. On others it remains only while the device keeper is down too, or late. Severity 1. Found by a developer. The rest of [moved-port-passes-unlisted-source](moved-port-passes-unlisted-source.md).
 
 **Trigger:** overlayd is down, and two ports move from unrelated bridges to an adopted one. 1 of 20 denied frames arrives. By reading, the same holds for one moved port that is no TAP device,
 or that was itself created while overlayd was down.
@@ -13,4 +13,8 @@ passed between two ports from the same bridge, and a port that moved between two
 
 **Fix:** With that option, a rule matches the names of the adopted bridges. [bridge-isolation](../bridge-isolation.md) has the options for other kernels, none of which closes it.
 
-**Test:** `tests/regression/adoption/two-moved-ports-pass-flood.py`, an expected failure on the development kernel. `moved-ports-pass-flood-on-debian.py` runs it on Debian's.
+**On other kernels:** The device keeper [follows the link notifications](restarted-guests-of-host-bridge.md), and blocks a port that joins an adopted bridge. Blocking the first of the two ports suffices,
+so the keeper has the time of the second port's move. No rule of such a kernel can be quicker.
+
+**Test:** `tests/regression/adoption/two-moved-ports-pass-flood.py`. `two-moved-ports-without-keeper.py` stops the keeper too, and is an expected failure on the development kernel.
+`moved-ports-pass-flood-on-debian.py` runs the first on Debian's.

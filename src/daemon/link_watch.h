@@ -17,6 +17,7 @@ class LinkWatch {
   void update_isolation();
   bool may_have_rules() const { return isolation_.may_have_rules(); }
   bool is_host_adopted() const;
+  const io::LinkTable& get_links() const { return links_; }
 
  private:
   void schedule_check();

@@ -7,29 +7,10 @@
 #include <linux/netfilter/nf_tables.h>
 
 namespace overlay::io {
-namespace {
 
 using namespace nftables;
 
-constexpr uint32_t kFlagMask = 0xb0a8'0000;
-
-uint32_t get_flag_bits(FlagState state) { return state == FlagState::kSet ? 0xa0a0'0000 : 0; }
-
-}  // namespace
-
 static_assert(kAdoptedTableFamilies == std::array<uint8_t, 2>{NFPROTO_BRIDGE, NFPROTO_INET});
-
-void put_flag_match(nl_msg* message, FlagState state) {
-  put_meta_load(message, NFT_META_PRIORITY);
-  put_bitwise(message, view_bytes(kFlagMask), view_bytes(uint32_t{0}));
-  put_comparison(message, NFT_CMP_EQ, view_bytes(get_flag_bits(state)));
-}
-
-void put_flag_store(nl_msg* message, FlagState state) {
-  put_meta_load(message, NFT_META_PRIORITY);
-  put_bitwise(message, view_bytes(~kFlagMask), view_bytes(get_flag_bits(state)));
-  put_meta_store(message, NFT_META_PRIORITY);
-}
 
 void reset_adopted_table(Batch& batch, uint8_t family) {
   batch.remove_table(family);

@@ -2,7 +2,7 @@
 //
 // They belong to no process, so they outlast every crash. The device keeper owns a mirror of each,
 // which `nft flush ruleset` leaves: see table_backup.h. A mirror's chains run directly after the
-// original's, and a flag in the packet's priority tells them that the original has done the work.
+// original's, and a flag on the packet tells them that the original has done the work.
 #pragma once
 
 #include <array>
@@ -18,13 +18,6 @@ inline constexpr std::array<uint8_t, 2> kAdoptedTableFamilies = {7, 1};
 /// This chain opens ports, which only the original has the evidence for. It has no hook in a
 /// mirror.
 inline constexpr const char* kUnmirroredChain = "input";
-
-/// The flag is a pattern in bits that the classifier's priorities leave zero.
-enum class FlagState : uint8_t { kSet, kClear };
-
-/// Ends the rule unless the bits of the flag have the pattern, or are all zero.
-void put_flag_match(nl_msg* message, FlagState state);
-void put_flag_store(nl_msg* message, FlagState state);
 
 /// A table that `nft -f` loads from a saved ruleset would be stale, and may even outlast the
 /// adoption. So its chains jump to the empty kSavedCopyChain before they change or drop a packet.

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "io/adopted_host_tables.h"
+#include "io/bridge_port_sets.h"
 
 // These conflict with the C library's headers unless they come after them.
 #include <linux/netfilter.h>
@@ -19,57 +20,14 @@ namespace overlay::io {
 namespace {
 
 using namespace nftables;
+using namespace port_sets;
 
-struct KeyType {
-  /// The type by which the nft program prints a key.
-  uint32_t number;
-  ByteOrder byte_order;
-  uint32_t size;
-};
-
-constexpr KeyType kPortKey = {20, ByteOrder::kHost, sizeof(uint32_t)};
-constexpr KeyType kNameKey = {41, ByteOrder::kHost, IFNAMSIZ};
-constexpr KeyType kMacKey = {9, ByteOrder::kBigEndian, ETH_ALEN};
-
-struct Set {
-  const char* name;
-  KeyType key_type = kPortKey;
-  uint32_t flags = 0;
-};
-
-constexpr Set kAdoptedBridges = {"adopted_bridges", kNameKey};
-constexpr Set kAttachedPorts = {"ports"};
-/// The rules fill it with the unattached ports of the attached ports' bridges.
-constexpr Set kNewPorts = {"new_ports", kPortKey, NFT_SET_EVAL};
-constexpr Set kOpenBridges = {"open_bridges", kNameKey};
-/// The rules add the new ports of open bridges to it.
-constexpr Set kOpenPorts = {"open_ports", kPortKey, NFT_SET_EVAL};
-constexpr Set kOpenTaps = {"open_taps"};
-constexpr Set kAdmittedPorts = {"admitted_ports"};
-/// The rules fill it with the unknown ports that have lost a frame to or from kOpenTaps.
-constexpr Set kProbedPorts = {"probed_ports", kPortKey, NFT_SET_EVAL};
-/// The destinations of the floods that open a new bridge.
-constexpr Set kFloodMacs = {"flood_macs", kMacKey};
-
-/// A message has one page.
-constexpr size_t kElementsPerMessage = 100;
 constexpr int kMonitorBufferSize = 4 << 20;
 
-using Keys = std::vector<std::string>;
-
-Keys make_keys(const std::set<int>& ifindexes) {
+Keys make_keys(const auto& values) {
   Keys keys;
-  for (const int ifindex : ifindexes) {
-    const uint32_t key = make_device_key(ifindex);
-    keys.emplace_back(reinterpret_cast<const char*>(&key), sizeof key);
-  }
-  return keys;
-}
-
-Keys make_keys(const std::set<std::string>& names) {
-  Keys keys;
-  for (const std::string& name : names) {
-    keys.emplace_back(name).resize(IFNAMSIZ);
+  for (const auto& value : values) {
+    keys.insert(make_key(value));
   }
   return keys;
 }
@@ -86,34 +44,6 @@ std::vector<std::pair<Set, Keys>> list_sets(const BridgePortFilter::Contents& co
           {kAdmittedPorts, make_keys(contents.admitted_ifindexes)},
           {kProbedPorts, {}},
           {kFloodMacs, contents.opens_new_bridges ? flood_macs : Keys()}};
-}
-
-void add_set(Batch& batch, const Set& set) {
-  nl_msg* message = batch.add_command(NFPROTO_BRIDGE, NFT_MSG_NEWSET, NLM_F_CREATE);
-  ::nla_put_string(message, NFTA_SET_NAME, set.name);
-  put_number(message, NFTA_SET_FLAGS, set.flags);
-  put_number(message, NFTA_SET_KEY_TYPE, set.key_type.number);
-  put_number(message, NFTA_SET_KEY_LEN, set.key_type.size);
-  put_number(message, NFTA_SET_ID, batch.get_command_count());
-  put_byte_order(message, set.key_type.byte_order);
-}
-
-void replace_elements(Batch& batch, const Set& set, const Keys& keys) {
-  ::nla_put_string(batch.add_command(NFPROTO_BRIDGE, NFT_MSG_DELSETELEM, 0), NFTA_SET_ELEM_LIST_SET,
-                   set.name);
-  for (auto key = keys.begin(); key != keys.end();) {
-    nl_msg* message = batch.add_command(NFPROTO_BRIDGE, NFT_MSG_NEWSETELEM, NLM_F_CREATE);
-    ::nla_put_string(message, NFTA_SET_ELEM_LIST_SET, set.name);
-    put_nested(message, NFTA_SET_ELEM_LIST_ELEMENTS, [&] {
-      for (size_t count = 0; count < kElementsPerMessage && key != keys.end(); ++count, ++key) {
-        put_nested(message, NFTA_LIST_ELEM, [&] {
-          put_nested(message, NFTA_SET_ELEM_KEY, [&] {
-            ::nla_put(message, NFTA_DATA_VALUE, static_cast<int>(key->size()), key->data());
-          });
-        });
-      }
-    });
-  }
 }
 
 enum class Field : uint8_t { kInputPort, kOutputPort, kBridge, kDestinationMac };
@@ -159,6 +89,25 @@ void add_set_rule(Batch& batch, const std::string& chain,
     }
     put_verdict(message, verdict);
   });
+}
+
+/// The flag is a pattern in bits that the classifier's priorities leave zero.
+enum class FlagState : uint8_t { kSet, kClear };
+constexpr uint32_t kFlagMask = 0xb0a8'0000;
+
+uint32_t get_flag_bits(FlagState state) { return state == FlagState::kSet ? 0xa0a0'0000 : 0; }
+
+/// Ends the rule unless the bits of the flag have the pattern, or are all zero.
+void put_flag_match(nl_msg* message, FlagState state) {
+  put_meta_load(message, NFT_META_PRIORITY);
+  put_bitwise(message, view_bytes(kFlagMask), view_bytes(uint32_t{0}));
+  put_comparison(message, NFT_CMP_EQ, view_bytes(get_flag_bits(state)));
+}
+
+void put_flag_store(nl_msg* message, FlagState state) {
+  put_meta_load(message, NFT_META_PRIORITY);
+  put_bitwise(message, view_bytes(~kFlagMask), view_bytes(get_flag_bits(state)));
+  put_meta_store(message, NFT_META_PRIORITY);
 }
 
 /// The flag tells the mirror that this table has judged the frame.

@@ -1,10 +1,12 @@
 #include "io/fragment_masks.h"
 
 #include <fmt/format.h>
+#include <net/ethernet.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
+#include <netpacket/packet.h>
 
 #include <random>
 
@@ -25,6 +27,9 @@ constexpr int kReassemblyPriority = -400;
 /// The mirror's chains have the next higher priorities.
 constexpr int kAddMaskPriority = kReassemblyPriority - 2;
 constexpr int kRemoveMaskPriority = kReassemblyPriority + 1;
+/// Marks a packet that has its mask. No other has this type in a prerouting chain: the IP stack
+/// drops it before the hook, and br_netfilter replaces it with PACKET_HOST until after the hook.
+constexpr uint8_t kMaskedPacketType = PACKET_OTHERHOST;
 constexpr int kIfindexBitCount = 31;
 constexpr uint32_t kIpv4ChecksumOffset = 10;
 
@@ -91,23 +96,54 @@ void add_toggle_chains(Batch& batch, const FragmentMaskSeed& seed) {
   }
 }
 
-/// Adds a chain that toggles the mask and records the result, `state`, in the flag.
-void add_transition_chain(Batch& batch, const std::string& chain, FlagState state) {
-  batch.add_chain(NFPROTO_INET, chain);
-  add_saved_copy_rule(batch, NFPROTO_INET, chain);
-  if (state == FlagState::kSet) {
-    batch.add_rule(NFPROTO_INET, chain, [](nl_msg* message) {
-      put_flag_match(message, FlagState::kSet);
-      put_verdict(message, NF_ACCEPT);
-    });
-  }
+void put_packet_type_match(nl_msg* message, uint32_t operation, uint8_t type) {
+  put_meta_load(message, NFT_META_PKTTYPE);
+  put_comparison(message, operation, view_bytes(type));
+}
+
+void put_packet_type_store(nl_msg* message, uint8_t type) {
+  put_immediate(message, view_bytes(type));
+  put_meta_store(message, NFT_META_PKTTYPE);
+}
+
+void add_toggle_rules(Batch& batch, const std::string& chain) {
   for (const IpVersion& version : kIpVersions) {
     batch.add_rule(NFPROTO_INET, chain, [&](nl_msg* message) {
       put_version_match(message, version);
-      put_flag_store(message, state);
       put_verdict(message, NFT_GOTO, version.toggle_chain);
     });
   }
+}
+
+void add_masking_chain(Batch& batch, const std::string& chain) {
+  batch.add_chain(NFPROTO_INET, chain);
+  add_saved_copy_rule(batch, NFPROTO_INET, chain);
+  // Linux keeps the type of the host's own looped-back multicast, which therefore gets no mask.
+  batch.add_rule(NFPROTO_INET, chain, [](nl_msg* message) {
+    put_packet_type_store(message, kMaskedPacketType);
+    put_packet_type_match(message, NFT_CMP_NEQ, kMaskedPacketType);
+    put_verdict(message, NF_ACCEPT);
+  });
+  add_toggle_rules(batch, chain);
+}
+
+/// Derives the packet type from the destination MAC address again.
+void add_unmasking_chain(Batch& batch, const std::string& chain) {
+  using Mac = std::array<uint8_t, ETH_ALEN>;
+  batch.add_chain(NFPROTO_INET, chain);
+  add_saved_copy_rule(batch, NFPROTO_INET, chain);
+  batch.add_rule(NFPROTO_INET, chain,
+                 [](nl_msg* message) { put_packet_type_store(message, PACKET_HOST); });
+  for (const auto& entry : {std::pair(Mac{1}, PACKET_MULTICAST),
+                            std::pair(Mac{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}, PACKET_BROADCAST)}) {
+    batch.add_rule(NFPROTO_INET, chain, [&](nl_msg* message) {
+      put_payload_load(message, NFT_PAYLOAD_LL_HEADER, 0, ETH_ALEN);
+      put_bitwise(message, view_bytes(entry.first), view_bytes(Mac{}));
+      put_comparison(message, NFT_CMP_EQ, view_bytes(entry.first));
+      put_packet_type_store(message, entry.second);
+    });
+  }
+  add_toggle_rules(batch, chain);
 }
 
 }  // namespace
@@ -115,8 +151,8 @@ void add_transition_chain(Batch& batch, const std::string& chain, FlagState stat
 void add_fragment_mask_table(Batch& batch, const FragmentMaskSeed& seed) {
   reset_adopted_table(batch, NFPROTO_INET);
   add_toggle_chains(batch, seed);
-  add_transition_chain(batch, "add-mask", FlagState::kSet);
-  add_transition_chain(batch, "remove-mask", FlagState::kClear);
+  add_masking_chain(batch, "add-mask");
+  add_unmasking_chain(batch, "remove-mask");
 
   batch.add_chain(NFPROTO_INET, "before-reassembly", Hook{NF_INET_PRE_ROUTING, kAddMaskPriority});
   for (const IpVersion& version : kIpVersions) {
@@ -124,12 +160,13 @@ void add_fragment_mask_table(Batch& batch, const FragmentMaskSeed& seed) {
       put_version_match(message, version);
       put_fragment_match(message, version.family == NFPROTO_IPV4);
       put_bridge_match(message);
+      put_packet_type_match(message, NFT_CMP_NEQ, kMaskedPacketType);
       put_verdict(message, NFT_GOTO, "add-mask");
     });
   }
   batch.add_chain(NFPROTO_INET, "after-reassembly", Hook{NF_INET_PRE_ROUTING, kRemoveMaskPriority});
   batch.add_rule(NFPROTO_INET, "after-reassembly", [](nl_msg* message) {
-    put_flag_match(message, FlagState::kSet);
+    put_packet_type_match(message, NFT_CMP_EQ, kMaskedPacketType);
     put_bridge_match(message);
     put_verdict(message, NFT_GOTO, "remove-mask");
   });

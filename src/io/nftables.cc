@@ -147,6 +147,21 @@ void put_byte_order(nl_msg* message, ByteOrder order) {
   ::nla_put(message, NFTA_SET_USERDATA, sizeof user_data, &user_data);
 }
 
+nlattr* find_nested(const nlattr* parent, int type) {
+  return ::nla_find(static_cast<nlattr*>(::nla_data(parent)), ::nla_len(parent), type);
+}
+
+std::set<std::string> parse_element_keys(std::string_view elements) {
+  std::set<std::string> keys;
+  int size = static_cast<int>(elements.size());
+  for (const auto* element = reinterpret_cast<const nlattr*>(elements.data());
+       ::nla_ok(element, size) != 0; element = ::nla_next(element, &size)) {
+    const nlattr* key = find_nested(find_nested(element, NFTA_SET_ELEM_KEY), NFTA_DATA_VALUE);
+    keys.emplace(static_cast<const char*>(::nla_data(key)), ::nla_len(key));
+  }
+  return keys;
+}
+
 uint32_t get_generation(nl_sock* socket) {
   constexpr std::string_view kOperation = "query the nftables generation";
   check_netlink_result(::nl_send_auto(socket, make_command(NFT_MSG_GETGEN, 0, AF_UNSPEC).get()),

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -48,6 +49,11 @@ enum class ByteOrder : uint8_t { kHost = 1, kBigEndian };
 
 /// Tells the nft program how to print the keys of a new set.
 void put_byte_order(nl_msg* message, ByteOrder order);
+
+/// Returns null if `parent` has no such attribute.
+nlattr* find_nested(const nlattr* parent, int type);
+/// `elements` is the payload of NFTA_SET_ELEM_LIST_ELEMENTS.
+std::set<std::string> parse_element_keys(std::string_view elements);
 
 /// Returns the number that every transaction in the network namespace increments. `socket` must
 /// have no sequence check. Throws std::runtime_error.

@@ -61,9 +61,6 @@ nlattr* find_attribute(void* data, size_t size, int type) {
 
 /// Linux lists a timeout in each dynset expression, but refuses one for a set without timeouts.
 void remove_dynset_timeouts(std::string& expressions) {
-  const auto find_nested = [](const nlattr* parent, int type) {
-    return find_attribute(::nla_data(parent), ::nla_len(parent), type);
-  };
   int size = static_cast<int>(expressions.size());
   for (auto* expression = reinterpret_cast<nlattr*>(expressions.data());
        ::nla_ok(expression, size) != 0; expression = ::nla_next(expression, &size)) {
@@ -190,6 +187,24 @@ void TableBackup::update_backup(bool is_required) {
   } else if (!objects_.empty()) {
     restore_tables(generation);
   }
+}
+
+std::set<std::string> TableBackup::list_keys(std::string_view set_name) const {
+  std::set<std::string> keys;
+  for (const Object& object : objects_) {
+    if (object.command == NFT_MSG_NEWSETELEM &&
+        object.attributes.at(NFTA_SET_ELEM_LIST_SET).c_str() == set_name) {
+      keys.merge(parse_element_keys(object.attributes.at(NFTA_SET_ELEM_LIST_ELEMENTS)));
+    }
+  }
+  return keys;
+}
+
+bool TableBackup::has_rule_with_set(std::string_view set_name) const {
+  return std::ranges::any_of(objects_, [&](const Object& object) {
+    return object.command == NFT_MSG_NEWRULE &&
+           object.attributes.at(NFTA_RULE_EXPRESSIONS).find(set_name) != std::string::npos;
+  });
 }
 
 void TableBackup::save_tables(std::vector<Object> objects, bool has_marker, uint32_t generation) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "io/nftables.h"
@@ -22,6 +23,10 @@ class TableBackup {
   /// Saves the tables, or restores them if a flush has deleted them. Discards the backup if
   /// `is_required` is false.
   void update_backup(bool is_required);
+
+  /// These two describe the saved table of the bridge family.
+  std::set<std::string> list_keys(std::string_view set_name) const;
+  bool has_rule_with_set(std::string_view set_name) const;
 
   /// A command that creates a set, its elements, a chain or a rule.
   struct Object {

@@ -14,7 +14,7 @@
 #include "daemon/handover/keeper_protocol.h"
 #include "daemon/handover/kept_session.h"
 #include "daemon/link_watch.h"
-#include "io/table_backup.h"
+#include "io/port_set_update.h"
 #include "io/tap/interface.h"
 
 namespace overlay::daemon {
@@ -35,6 +35,16 @@ std::filesystem::path get_socket_path() {
 ino_t get_socket_inode() {
   struct stat status = {};
   return ::stat(get_socket_path().c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+bool is_daemon_listening() {
+  try {
+    common::connect_unix(get_socket_path().parent_path() / "admin.sock",
+                         SOCK_SEQPACKET | SOCK_NONBLOCK);
+    return true;
+  } catch (const std::system_error& error) {
+    return error.code().value() == EAGAIN;
+  }
 }
 
 class DeviceKeeper {
@@ -173,10 +183,21 @@ class DeviceKeeper {
     }
   }
 
+  /// A running overlayd lists the ports itself, and would answer a foreign change with a rewrite.
+  void update_port_sets() {
+    const io::nftables::Batch batch =
+        io::make_port_set_update(port_filter_backup_, link_watch_.get_links());
+    if (batch.get_command_count() != 0 && !is_daemon_listening()) {
+      // It fails only if the table has changed, and the next check uses the new one.
+      batch.run_commands(rule_socket_.get());
+    }
+  }
+
   void release_resources() {
     timer_.start(kCheckInterval);
     link_watch_.update_isolation();
     update_port_filter_backup();
+    update_port_sets();
     std::erase_if(moved_devices_, [](const auto& entry) {
       return !io::tap::is_in_other_namespace(entry.second[0].get());
     });
@@ -199,13 +220,15 @@ class DeviceKeeper {
   }
 
   EventLoop loop_;
-  LinkWatch link_watch_{loop_, io::tap::PersistentIsolation(/*has_owned_copy=*/true), [] {}, [] {}};
+  LinkWatch link_watch_{loop_, io::tap::PersistentIsolation(/*has_owned_copy=*/true),
+                        [this] { update_port_sets(); }, [] {}};
   EventLoop::Timer timer_{loop_, [this] { release_resources(); }};
   io::Poller::Watch watch_ = loop_.watch_descriptor(STDIN_FILENO, [this] { accept_request(); });
   io::TableBackup port_filter_backup_;
   io::Poller::Watch ruleset_watch_ = loop_.watch_descriptor(
       port_filter_backup_.get_descriptor(), [this] { update_port_filter_backup(); });
   std::string backup_error_;
+  io::NetlinkSocket rule_socket_ = io::nftables::open_rule_socket();
   const ino_t socket_inode_ = get_socket_inode();
   std::map<std::string, std::vector<common::FileDescriptor>> moved_devices_;
   std::map<std::string, LocalDevice> local_devices_;
