@@ -175,6 +175,18 @@ void OwnerChangeServer::finish_change(const bridge::OwnerChange::Result& result)
   for (const AdminConnection& waiter : std::exchange(waiters_, {})) {
     send_response(waiter, last_response_);
   }
+  if (on_change_finished_) {
+    std::exchange(on_change_finished_, nullptr)();
+  }
+}
+
+void OwnerChangeServer::run_after_change(Task task) {
+  if (change_ && change_->is_started()) {
+    spdlog::info("waiting for the end of the owner change");
+    on_change_finished_ = std::move(task);
+  } else {
+    task();
+  }
 }
 
 void OwnerChangeServer::on_connection_closed() {

@@ -21,6 +21,9 @@ class OwnerChangeServer {
   /// Responds once every peer is flushed, and never if that takes too long.
   void handle_flush(const AdminConnection& connection);
   void on_connection_closed();
+  /// Runs `task` when a started change has released its frames, or at once if there is none. It
+  /// replaces the task of an earlier call.
+  void run_after_change(Task task);
 
  private:
   DataPlane& get_data_plane() const;
@@ -38,6 +41,7 @@ class OwnerChangeServer {
   /// A change that has not started ends with this connection.
   AdminConnection preparer_;
   std::vector<AdminConnection> waiters_;
+  Task on_change_finished_;
   /// Has the result of the last change.
   admin::Response last_response_;
   std::unique_ptr<bridge::OwnerChange> change_;
