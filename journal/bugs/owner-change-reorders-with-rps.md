@@ -12,7 +12,7 @@ opens only while that count is 0, and the release keeps it at or below 256, so t
 
 **Cost:** if a released packet is lost on that way, the hold lasts 200 ms longer.
 
-**Not traced:** since [the change peer by peer](../owner-change.md), the script has shown single inversions of adjacent frames when other work shared its CPUs, at least one of them during a take-over.
-A take-over gives the kernel's own receive path 4 ms and has no barrier for it. In 0.4.0, the echo's reply passed the same backlog. One run of 0.4.0 had no inversion.
+**A second cause:** the script later showed single inversions when other work shared its CPUs, 2 in 200 cycles. Both fell into a take-over, before its change of the owner.
+They came from [new raw sockets](owner-change-reorders-outer-fragments.md).
 
 **Tests:** `tests/regression/adoption/owner-change-reorders-with-rps.py`, `GateStaysClosedWhileAReleasedPacketIsInABacklog`.

@@ -19,9 +19,6 @@ using protocol::Duration;
 using protocol::Time;
 using Clock = std::chrono::steady_clock;
 
-/// A received packet passes softirq queues, which have no marker, on its way to the VXLAN device or
-/// through the segmenter to overlayd.
-constexpr Duration kSoftirqDelay = 4ms;
 /// A packet that has not left the segmenter by then was dropped in it.
 constexpr Duration kSegmenterTimeout = 200ms;
 /// Lets a packet that passed the classifier just before the change reach overlayd's queue.
@@ -153,7 +150,7 @@ void OwnerChange::change_owner() {
       hold_.close_gate(destinations_.get_index(address));
     }
   }
-  std::this_thread::sleep_for(kSoftirqDelay);
+  std::this_thread::sleep_for(PacketHold::kSoftirqDelay);
   // See count_segmenter_packets().
   const std::atomic_ref segmenter_count(destinations_.get_gate(kUnknownDestination));
   while (static_cast<int64_t>(segmenter_count.load()) > 0 &&

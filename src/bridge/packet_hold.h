@@ -17,6 +17,10 @@ class PacketHold {
   /// Gets the time at which a packet was held.
   using IsDue = std::function<bool(protocol::Time)>;
 
+  /// A received packet passes softirq queues, which have no marker, on its way to the VXLAN device
+  /// or through the segmenter to overlayd.
+  static constexpr protocol::Duration kSoftirqDelay = std::chrono::milliseconds(4);
+
   /// Beyond `capacity_bytes`, the longest queue loses its oldest packets.
   PacketHold(Netlink& netlink, Steering& steering, const Destinations& destinations,
              size_t capacity_bytes);

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 
+#include <thread>
+
 #include "bridge/bpf_object.h"
+#include "bridge/packet_hold.h"
 #include "io/socket_option.h"
 #include "io/udp/socket.h"
 
@@ -15,6 +18,8 @@ using common::check_descriptor;
 using common::check_system_call;
 
 constexpr std::string_view kOperation = "redirect VXLAN's UDP port to overlayd's socket";
+/// 40 ms at 100 Gbit/s.
+constexpr size_t kHoldCapacityBytes = size_t{512} << 20;
 
 uint32_t get_state_map_id(const Steering& steering) {
   bpf_map_info info{};
@@ -34,7 +39,7 @@ uint64_t get_socket_cookie(int socket) {
 
 }  // namespace
 
-SocketRedirect::SocketRedirect(const Steering& steering, int socket)
+SocketRedirect::SocketRedirect(Steering& steering, int socket)
     : state_map_id_(get_state_map_id(steering)), socket_cookie_(get_socket_cookie(socket)) {
   const BpfObject object({socket_redirect_object_begin, socket_redirect_object_end},
                          {steering.get_ingress_program()}, kOperation);
@@ -50,11 +55,24 @@ SocketRedirect::SocketRedirect(const Steering& steering, int socket)
       kOperation);
 
   filter_program_ = object.open_program("overlay_select");
+  if (steering.get_owner() == kOwnerDaemon) {
+    open_raw_socket(steering.get_state().host_address);
+    return;
+  }
+  Netlink netlink;
+  const Destinations destinations(steering);
+  PacketHold hold(netlink, steering, destinations, kHoldCapacityBytes);
+  hold.close_gate(kHostHoldIndex);
+  std::this_thread::sleep_for(PacketHold::kSoftirqDelay);
+  open_raw_socket(steering.get_state().host_address);
+}
+
+void SocketRedirect::open_raw_socket(wire::Ipv4Address host_address) {
   raw_socket_ = check_descriptor(
       ::socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_UDP), kOperation);
   // The address can be missing for a time, as while its device is replaced.
   io::set_socket_option(raw_socket_.get(), IPPROTO_IP, IP_FREEBIND, 1);
-  io::udp::bind_socket(raw_socket_.get(), steering.get_state().host_address, 0);
+  io::udp::bind_socket(raw_socket_.get(), host_address, 0);
   io::set_socket_option(raw_socket_.get(), SOL_SOCKET, SO_ATTACH_BPF, filter_program_.get());
   // Linux skips the filter of a socket whose queue is full.
   io::udp::set_buffer_size(raw_socket_.get(), SO_RCVBUFFORCE, SO_RCVBUF,

@@ -12,7 +12,7 @@ namespace overlay::bridge {
 class SocketRedirect {
  public:
   /// `socket` is any of the UDP sockets on which overlayd receives VXLAN.
-  SocketRedirect(const Steering& steering, int socket);
+  SocketRedirect(Steering& steering, int socket);
 
   /// True if the constructor would have the same effect with these arguments.
   bool has_arguments(const Steering& steering, int socket) const;
@@ -24,6 +24,11 @@ class SocketRedirect {
   std::vector<int> list_unclassified_devices() const;
 
  private:
+  /// Linux queues a clone of each packet on a new raw socket until that has its filter. A VXLAN
+  /// device delivers a cloned packet through the CPU's backlog, and the others through its GRO
+  /// cell. So while the kernel has the traffic, the received packets are held during this call.
+  void open_raw_socket(wire::Ipv4Address host_address);
+
   uint32_t state_map_id_;
   uint64_t socket_cookie_;
   common::FileDescriptor filter_program_;
