@@ -13,6 +13,6 @@ opens only while that count is 0, and the release keeps it at or below 256, so t
 **Cost:** if a released packet is lost on that way, the hold lasts 200 ms longer.
 
 **A second cause:** the script later showed single inversions when other work shared its CPUs, 2 in 200 cycles. Both fell into a take-over, before its change of the owner.
-They came from [new raw sockets](owner-change-reorders-outer-fragments.md).
+They came from [new raw sockets](owner-change-reorders-outer-fragments.md). Without those, 200 cycles had none.
 
 **Tests:** `tests/regression/adoption/owner-change-reorders-with-rps.py`, `GateStaysClosedWhileAReleasedPacketIsInABacklog`.

@@ -809,7 +809,8 @@ void Daemon::try_reload_control_keys() {
 void Daemon::handle_signal() {
   const int number = read_signal(signals_.get());
   if (number == SIGTERM || number == SIGINT) {
-    throw ExitError(0, fmt::format("stopping on signal {}", number));
+    owner_changes_.run_after_change(
+        [number] { throw ExitError(0, fmt::format("stopping on signal {}", number)); });
   }
   if (number == SIGHUP) {
     try_reload_control_keys();
