@@ -226,7 +226,8 @@ void DataPlane::withdraw_transmit_tables() {
 
 void DataPlane::share_transmit_tables() {
   if (transmit_tables_ != nullptr && !std::exchange(are_transmit_tables_shared_, true)) {
-    datapath::reset_transmit_tables(*transmit_tables_, generate_incarnation());
+    datapath::reset_transmit_tables(*transmit_tables_, generate_incarnation(),
+                                    get_monotonic_time());
     run_on_workers(
         [this](Worker& worker) { worker.get_engine().set_transmit_tables(transmit_tables_); });
   }

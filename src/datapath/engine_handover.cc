@@ -40,6 +40,9 @@ size_t Engine::estimate_state_size() const {
 std::string Engine::export_state() const {
   Pipeline& pipeline = implementation_->begin_operation();
   pipeline.kernel_sender.remove_all_routes();
+  for (const auto& [address, peer] : pipeline.tables.get_peers()) {
+    peer->revoke_offloaded_lanes();
+  }
   // Records the mapping if no peer has needed it yet. The next process would give it a later start.
   pipeline.context.lane_record.get_layout();
   const Context& context = pipeline.context;

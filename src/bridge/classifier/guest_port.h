@@ -123,8 +123,8 @@ inline int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice
   if (is_link_local_group(addresses.destination)) {
     return kDrop;
   }
-  if (is_bypassing(get_port_mode(device.slot)) && slot->location == kLocal) {
-    if (const int action = transmit_frame(skb, device.vni, mac, kSentByBypass);
+  if (is_bypassing(get_port_mode(device.slot))) {
+    if (const int action = transmit_frame(skb, state, device.vni, *slot, kSentByBypass);
         action != kContinue) {
       return action;
     }

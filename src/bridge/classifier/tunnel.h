@@ -164,8 +164,8 @@ inline int send_to_tunnel(__sk_buff* skb, State& state, const SteeringDevice* or
     return is_held ? kDrop : kContinue;
   }
   if (const FastPathMode mode = get_port_mode(origin->slot);
-      mode != kSlowPath && !is_bypassing(mode) && source->location == kLocal) {
-    if (const int action = transmit_frame(skb, origin->vni, source->mac, kSentByBridge);
+      mode != kSlowPath && !is_bypassing(mode)) {
+    if (const int action = transmit_frame(skb, state, origin->vni, *source, kSentByBridge);
         action != kContinue) {
       return action;
     }

@@ -14,21 +14,6 @@ extern "C" {
     transmit_map;
 }
 
-struct RouteWait {
-  const datapath::TransmitRoute* route;
-  uint64_t deadline_ns;
-};
-
-/// A callback of bpf_loop(), which a result of 1 ends.
-extern "C" {
-static long poll_route(uint32_t /*iteration*/, RouteWait* wait) {
-  return !datapath::is_blocked(datapath::load_shared(wait->route->state)) ||
-                 get_time_ns() >= wait->deadline_ns
-             ? 1
-             : 0;
-}
-}
-
 }  // namespace overlay::bridge::bpf
 
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
@@ -43,48 +28,44 @@ inline bool is_bypassing(FastPathMode mode) {
 /// Slows the guest to well below the worker's rate, so that the relay runs empty without a loss.
 inline void wait_for_route(const datapath::TransmitRoute& route, uint32_t segment_count,
                            uint64_t now_ns) {
-  constexpr uint64_t kPacketWaitNs = 30'000;
-  constexpr uint64_t kSegmentWaitNs = 6'000;
-  constexpr uint32_t kMaxSegmentCount = 64;
-  constexpr uint32_t kMaxIterationCount = 1 << 16;
-  RouteWait wait = {
-      &route,
-      now_ns + kPacketWaitNs +
-          kSegmentWaitNs * (segment_count < kMaxSegmentCount ? segment_count : kMaxSegmentCount)};
-  call_helper<BPF_FUNC_loop>(kMaxIterationCount, &poll_route, &wait, uint64_t{0});
+  constexpr uint64_t kWaitNs = 30'000;
+  // The verifier follows each iteration, and bpf_loop() needs type information that Linux 6.1
+  // rejects for C++. So an iteration reads the clock several times, and all take about 100 us.
+  constexpr int kIterationCount = 256;
+  constexpr int kClockReadCount = 16;
+  const uint64_t deadline_ns = now_ns + kWaitNs * segment_count;
+#pragma nounroll
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+#pragma unroll
+    for (int count = 0; count < kClockReadCount; ++count) {
+      now_ns = get_time_ns();
+    }
+    if (now_ns >= deadline_ns || !datapath::is_blocked(datapath::load_shared(route.state))) {
+      break;
+    }
+  }
 }
 
-/// For a frame from the primary address of a guest of `vni` that runs here. Returns kContinue,
-/// with the frame unchanged, if overlayd has to send it.
-inline int transmit_frame(__sk_buff* skb, uint32_t vni, MacAddress guest_mac,
-                          FastPathCounter counter) {
+/// Returns kContinue, with the frame unchanged, if overlayd has to send it.
+inline int send_on_route(__sk_buff* skb, datapath::TransmitTables& tables,
+                         datapath::TransmitRoute& route, const datapath::RouteKey& key,
+                         const InnerFrame& frame, uint32_t vni, FastPathCounter counter) {
   using namespace datapath;
-  TransmitTables* tables = find_value(transmit_map, 0);
-  InnerFrame frame;
-  if (tables == nullptr || skb->vlan_present != 0 || !parse_inner_frame(skb, 0, frame) ||
-      frame.source != guest_mac) {
-    return kContinue;
-  }
-  const RouteKey key = make_route_key(vni, frame.source, frame.destination);
-  TransmitRoute* route = find_route(get_bucket(*tables, key), key);
-  if (route == nullptr || !can_encapsulate(skb, frame)) {
-    return kContinue;
-  }
   int64_t now_ns = get_time_ns();
-  if (const uint64_t state = load_shared(route->state);
-      is_blocked(state) && now_ns < load_shared(get_source(*tables, state).wait_until_ns)) {
-    wait_for_route(*route, frame.segment_count, now_ns);
+  if (const uint64_t state = load_shared(route.state);
+      is_blocked(state) && now_ns < load_shared(get_source(tables, state).wait_until_ns)) {
+    wait_for_route(route, frame.segment_count, now_ns);
     now_ns = get_time_ns();
   }
-  LaneChoice choice;
+  LaneChoice choice = {};
   const PacketSummary summary = {frame.flow_hash, static_cast<uint8_t>(frame.traffic_class >> 2),
                                  frame.max_segment_size};
-  if (!select_lane(*tables, *route, key, summary, now_ns, choice)) {
+  if (!select_lane(tables, route, key, summary, now_ns, choice)) {
     return kContinue;
   }
   const LaneTerms terms = choice.get_terms();
   const uint16_t source_port = choice.source->first_source_port + terms.port_index;
-  const uint16_t destination_port = tables->settings.udp_ports[terms.format];
+  const uint16_t destination_port = tables.settings.udp_ports[terms.format];
   const NextHop* hop = find_next_hop(choice.peer, source_port, destination_port);
   if (hop == nullptr || choice.outer_size > hop->mtu) {
     return kContinue;
@@ -106,12 +87,12 @@ inline int transmit_frame(__sk_buff* skb, uint32_t vni, MacAddress guest_mac,
   if (!admit_packet(choice, frame.segment_count)) {
     return kContinue;
   }
-  count_packet(*route, choice, frame.segment_count, byte_count, now_ns);
+  count_packet(route, choice, frame.segment_count, byte_count, now_ns);
   count_kernel_frames(counter, frame.segment_count);
   if (!terms.is_unleased) {
-    record_packet(skb, tables->ring, choice, frame, vni, source_port, now_ns);
+    record_packet(skb, tables.ring, choice, frame, vni, source_port, now_ns);
   }
-  if (!encapsulate_packet(skb, tables->settings, choice, frame, source_port, destination_port,
+  if (!encapsulate_packet(skb, tables.settings, choice, frame, source_port, destination_port,
                           headers)) {
     return kDrop;
   }
@@ -133,6 +114,29 @@ inline int punt_frame(__sk_buff* skb, State& state, uint32_t vni, const Addresse
   send_clone(skb, relay_ifindex);
   finish_punt(bucket);
   return kDrop;
+}
+
+/// For a frame from the guest of `source`. Sends or punts it if it has a route, which means that it
+/// is only for another host. Otherwise returns kContinue.
+inline int transmit_frame(__sk_buff* skb, State& state, uint32_t vni, Slot& source,
+                          FastPathCounter counter) {
+  datapath::TransmitTables* tables = find_value(transmit_map, 0);
+  InnerFrame frame = {};
+  const bool is_supported = parse_inner_frame(skb, 0, frame);
+  if (tables == nullptr || frame.source != source.mac || source.location != kLocal) {
+    return kContinue;
+  }
+  const auto key = datapath::make_route_key(vni, frame.source, frame.destination);
+  datapath::TransmitRoute* route = find_route(get_bucket(*tables, key), key);
+  if (route == nullptr) {
+    return kContinue;
+  }
+  const int action = is_supported && skb->vlan_present == 0 && can_encapsulate(skb, frame)
+                         ? send_on_route(skb, *tables, *route, key, frame, vni, counter)
+                         : kContinue;
+  return action != kContinue
+             ? action
+             : punt_frame(skb, state, vni, {frame.destination, frame.source}, source.relay_ifindex);
 }
 
 }  // namespace overlay::bridge::bpf

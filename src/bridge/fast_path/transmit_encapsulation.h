@@ -74,7 +74,6 @@ inline void record_packet(const __sk_buff* skb, datapath::PacketRing& ring,
   record.segment_count = frame.segment_count;
   record.outer_size = choice.outer_size;
   record.byte_count = byte_count;
-  record.cpu = call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>();
   record.lane = choice.lane_index;
   call_helper<BPF_FUNC_skb_load_bytes>(skb, uint32_t{0}, &record + 1, byte_count);
   commit_record(ring, record, position);

@@ -38,7 +38,8 @@ void free_route(TransmitRoute& route) {
 
 }  // namespace
 
-void reset_transmit_tables(TransmitTables& tables, uint64_t ring_key) {
+void reset_transmit_tables(TransmitTables& tables, uint64_t ring_key, protocol::Time now) {
+  tables.inherited_until_ns = 0;
   for (RouteBucket& bucket : tables.buckets) {
     for (TransmitRoute& route : bucket.routes) {
       if (load_shared(route.key.destination) != 0) {
@@ -52,6 +53,10 @@ void reset_transmit_tables(TransmitTables& tables, uint64_t ring_key) {
     }
     for (TransmitLane& lane : peer.lanes) {
       const auto terms = std::bit_cast<LaneTerms>(static_cast<uint32_t>(load_shared(lane.word)));
+      if (terms.max_outer_size != 0) {
+        tables.inherited_until_ns = std::max(
+            tables.inherited_until_ns, std::min(lane.expiry_ns, now.time_since_epoch().count()));
+      }
       std::atomic_ref(lane.word).store(
           std::bit_cast<uint32_t>(LaneTerms{.version = terms.version + 1U}));
     }
@@ -73,7 +78,21 @@ void KernelSender::set_tables(std::shared_ptr<TransmitTables> tables) {
     context_.send_offload = this;
     ring_reader_.skip_records(shared_->ring);
     write_settings();
+    if (const int64_t time_ns = shared_->inherited_until_ns; time_ns != 0) {
+      const protocol::Time time{protocol::Duration(time_ns)};
+      context_.lane_record.advance_start_time(time);
+      context_.last_unleased = context_.last_unleased != protocol::Time()
+                                   ? std::max(context_.last_unleased, time)
+                                   : protocol::Time();
+    }
   }
+}
+
+void KernelSender::leave_tables() {
+  routes_.clear();
+  published_peers_.clear();
+  peers_.clear();
+  shared_.reset();
 }
 
 void KernelSender::write_settings() {
@@ -362,7 +381,7 @@ void KernelSender::collect_packets() {
   }
   ring_byte_count_ += ring_reader_.read_records(
       shared_->ring, get_first_source_port(context_.config),
-      [&](const PacketRecord& record, wire::Bytes /*bytes*/) {
+      [&](const PacketRecord& record, wire::Bytes bytes) {
         const auto lanes = peers_.find(record.peer);
         Peer* peer = tables_.find_peer(record.peer);
         if (lanes == peers_.end() || peer == nullptr) {
@@ -372,6 +391,14 @@ void KernelSender::collect_packets() {
         if (record.segment_count == 1) {
           lanes->second->on_packet_recorded(record.lane, record.frame_size, sent_at);
         }
+        peer->on_offloaded_packet({.lane = record.lane,
+                                   .number = record.number,
+                                   .sent_at = sent_at,
+                                   .vni = record.vni,
+                                   .frame_size = record.frame_size,
+                                   .segment_count = record.segment_count,
+                                   .outer_size = record.outer_size,
+                                   .bytes = bytes});
       });
 }
 

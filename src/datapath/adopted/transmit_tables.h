@@ -5,6 +5,7 @@
 
 #include <cstdint>
 
+#include "protocol/time.h"
 #include "wire/format.h"
 
 namespace overlay::datapath {
@@ -120,7 +121,6 @@ struct PacketRecord {
   uint16_t segment_count;
   uint16_t outer_size;
   uint16_t byte_count;
-  uint16_t cpu;
   uint8_t lane;
 };
 
@@ -149,6 +149,8 @@ struct TransmitTables {
   static constexpr uint32_t kPeerCount = 2048;
   static constexpr uint32_t kBucketCount = 8192;
 
+  /// The previous process's lanes may have carried frames until this time, unless it is 0.
+  int64_t inherited_until_ns;
   TransmitSettings settings;
   TransmitSource sources[kSourceCount];
   TransmitPeer peers[kPeerCount];
@@ -157,6 +159,6 @@ struct TransmitTables {
 };
 
 /// Revokes and frees everything that an earlier process has left. No worker may have `tables`.
-void reset_transmit_tables(TransmitTables& tables, uint64_t ring_key);
+void reset_transmit_tables(TransmitTables& tables, uint64_t ring_key, protocol::Time now);
 
 }  // namespace overlay::datapath

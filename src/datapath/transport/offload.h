@@ -33,8 +33,6 @@ struct OffloadedPacket {
   /// The lane's sent count before this packet.
   uint32_t number = 0;
   protocol::Time sent_at;
-  /// Unused.
-  uint16_t cpu = 0;
   uint32_t vni = 0;
   /// The size of the whole inner frame, before segmentation.
   uint32_t frame_size = 0;

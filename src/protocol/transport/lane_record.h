@@ -23,6 +23,8 @@ class LaneRecord {
 
   /// When this process started.
   Time get_start_time() const { return started_at_; }
+  /// A classifier has sent the previous process's frames until `time`. Call before any frame.
+  void advance_start_time(Time time) { advance_time(started_at_, time); }
   /// No frame of an earlier mapping was sent after this time.
   Time get_mapping_start_time() { return Time(Duration(get_layout().started_at())); }
   const paths::LayoutEntry& get_layout();
