@@ -261,7 +261,7 @@ void Replica::follow_ports(bool is_tick) {
     commit_decision([&](Decision& decision) {
       port_driver_.decide(decision, *directory_.get_presence(), Clock::now());
     });
-    sessions_.send_updates(state_, dirty_keys_);
+    sessions_.send_updates(state_);
   }
   port_driver_.send_answers(state_, *directory_.get_presence());
 }
