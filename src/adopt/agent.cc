@@ -1,5 +1,7 @@
 #include "adopt/agent.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -28,6 +30,12 @@ std::set<uint32_t> list_device_vnis() {
   return vnis;
 }
 
+void set_revisions(schema::HostStatus& status, uint64_t revision) {
+  status.set_applied_revision(revision);
+  status.set_saved_revision(revision);
+  status.set_settled_revision(revision);
+}
+
 /// Returns if another attempt or replica may succeed.
 void check_close_status(const grpc::Status& status) {
   switch (status.error_code()) {
@@ -50,7 +58,7 @@ void check_close_status(const grpc::Status& status) {
 }  // namespace
 
 Agent::Agent(std::string host_name, daemon::ControllerConfig controller, SyncOptions options,
-             schema::AgentMode mode)
+             schema::AgentMode mode, const std::optional<PortWatchOptions>& port_options)
     : host_name_(std::move(host_name)),
       controller_(std::move(controller)),
       options_(options),
@@ -67,7 +75,11 @@ Agent::Agent(std::string host_name, daemon::ControllerConfig controller, SyncOpt
                    [this](const std::string& endpoint, const grpc::Status& status) {
                      push_event(grpc::Status(status.error_code(),
                                              endpoint + ": " + status.error_message()));
-                   }}) {}
+                   }}) {
+  if (port_options) {
+    port_watch_.emplace(host_name_, *port_options);
+  }
+}
 
 schema::Hello Agent::make_hello() {
   schema::Hello hello;
@@ -93,9 +105,11 @@ void Agent::push_event(Event event) {
 }
 
 void Agent::wait_for_events(Clock::time_point deadline, bool follows_devices) {
-  std::array<pollfd, 3> descriptors = {{{event_descriptor_.get(), POLLIN, 0},
-                                        {link_monitor_.get_descriptor(), POLLIN, 0},
-                                        {fdb_monitor_.get_descriptor(), POLLIN, 0}}};
+  std::array<pollfd, 4> descriptors = {
+      {{event_descriptor_.get(), POLLIN, 0},
+       {link_monitor_.get_descriptor(), POLLIN, 0},
+       {fdb_monitor_.get_descriptor(), POLLIN, 0},
+       {port_watch_ ? port_watch_->get_descriptor() : -1, POLLIN, 0}}};
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
   poll(descriptors.data(), follows_devices ? descriptors.size() : 1,
        static_cast<int>(std::clamp<int64_t>(timeout.count(), 0, INT_MAX)));
@@ -113,6 +127,9 @@ bool Agent::apply_events() {
     if (const auto* status = std::get_if<grpc::Status>(&event)) {
       are_tables_current_ = false;
       close_status_ = *status;
+      if (port_watch_) {
+        port_watch_->on_stream_closed();
+      }
       if (status->ok()) {
         break;
       }
@@ -122,8 +139,14 @@ bool Agent::apply_events() {
     if (message.has_assignment()) {
       history_id_ = message.assignment().revision_history_id();
     }
+    if (port_watch_ && message.has_port_answer()) {
+      port_watch_->on_answer(message.port_answer());
+    }
     if (!message.has_tables()) {
       continue;
+    }
+    if (port_watch_) {
+      port_watch_->on_tables(message.tables());
     }
     if (message.tables().is_snapshot()) {
       known_vnis_.clear();
@@ -158,12 +181,10 @@ std::optional<SyncResult> Agent::apply_tables() {
     watched_macs_.insert(network.awaiting_macs.begin(), network.awaiting_macs.end());
   }
   std::optional<SyncResult> result = sync_.apply_view(view);
-  if (!result) {
+  if (!result || result->is_postponed) {
     return result;
   }
-  status_.set_applied_revision(tables.revision());
-  status_.set_saved_revision(tables.revision());
-  status_.set_settled_revision(tables.revision());
+  set_revisions(status_, tables.revision());
   status_.set_acknowledged_revision(result->acknowledges_moves ? tables.revision() : 0);
   status_.set_error(result->error);
   status_.clear_moves();
@@ -190,7 +211,7 @@ void Agent::run_once(Clock::duration timeout) {
       if (!apply_tables() || options_.is_dry_run) {
         break;
       }
-      send_status();
+      send_status(/*is_forced=*/true);
     } else if (close_status_ && close_status_->ok() && status_.applied_revision() != 0) {
       break;
     } else if (close_status_) {
@@ -208,52 +229,99 @@ void Agent::run_once(Clock::duration timeout) {
   }
 }
 
-void Agent::send_status() {
+void Agent::send_status(bool is_forced) {
   schema::HostMessage message;
-  *message.mutable_status() = status_;
-  client_.send_message(std::move(message));
+  schema::HostStatus& status = *message.mutable_status() = status_;
+  if (status.error().empty() && !port_error_.empty()) {
+    // A device's name can have any bytes, and protobuf takes only UTF-8.
+    status.set_error(absl::StrReplaceAll(absl::CHexEscape(port_error_), {{"\\'", "'"}}));
+    status.set_is_error_nonblocking(true);
+  }
+  if (is_forced || status.SerializeAsString() != sent_status_.SerializeAsString()) {
+    sent_status_ = status;
+    client_.send_message(std::move(message));
+  }
 }
 
-void Agent::run_until_adopted(Clock::duration check_interval,
-                              std::function<void()> on_first_tables) {
-  Clock::time_point check_time = Clock::now() + check_interval;
+bool Agent::update_entries() {
+  try {
+    // This check spares an adopted host the view of its tables.
+    const std::optional<SyncResult> result = is_daemon_owner() ? std::nullopt : apply_tables();
+    if (!result) {
+      status_.Clear();
+      set_revisions(status_, tables_.get_revision());
+      watched_macs_.clear();
+      return false;
+    }
+    if (result->is_postponed) {
+      check_time_ = std::min(check_time_, Clock::now() + kDeviceChangeDelay);
+    }
+  } catch (const std::runtime_error& error) {
+    status_.set_error(error.what());
+  }
+  return true;
+}
+
+void Agent::update_ports() {
+  try {
+    if (std::optional<schema::PortReport> report = port_watch_->update_report(tables_)) {
+      schema::HostMessage message;
+      *message.mutable_port_report() = *std::move(report);
+      client_.send_message(std::move(message));
+    }
+    port_error_ = port_watch_->describe_problems();
+  } catch (const std::runtime_error& error) {
+    port_error_ = fmt::format("cannot report the ports: {}", error.what());
+    check_time_ = std::min(check_time_, Clock::now() + kDeviceChangeDelay);
+  }
+}
+
+void Agent::run_continuously(Clock::duration check_interval,
+                             std::function<void()> on_first_tables) {
+  check_time_ = Clock::now() + check_interval;
   std::string logged_error;
   while (true) {
-    wait_for_events(check_time, /*follows_devices=*/true);
+    wait_for_events(port_watch_ ? std::min(check_time_, port_watch_->get_deadline()) : check_time_,
+                    /*follows_devices=*/true);
     const bool have_tables_changed = apply_events();
-    if (link_monitor_.consume_changes()) {
-      check_time = std::min(check_time, Clock::now() + kDeviceChangeDelay);
+    const bool have_links_changed = link_monitor_.consume_changes();
+    const FdbChanges fdb_changes = fdb_monitor_.consume_changes();
+    if (have_links_changed) {
+      check_time_ = std::min(check_time_, Clock::now() + kDeviceChangeDelay);
     }
-    const bool is_check_due = Clock::now() >= check_time;
+    const bool is_check_due = Clock::now() >= check_time_;
     if (is_check_due) {
-      check_time = Clock::now() + check_interval;
+      check_time_ = Clock::now() + check_interval;
     }
-    const bool is_due = fdb_monitor_.consume_changes(watched_macs_) || is_check_due;
-    if (are_tables_current_ && (have_tables_changed || is_due)) {
-      const std::string previous_status = status_.SerializeAsString();
-      try {
-        if (!apply_tables()) {
-          return;
-        }
-        if (on_first_tables) {
-          std::exchange(on_first_tables, nullptr)();
-        }
-        if (is_check_due && has_new_vni()) {
-          announced_vnis_ = list_device_vnis();
-          client_.set_hello(make_hello());
-          client_.close_stream();
-        }
-      } catch (const std::runtime_error& error) {
-        status_.set_error(error.what());
+    if (port_watch_) {
+      if (have_links_changed || is_check_due ||
+          fdb_changes.includes_any_port(port_watch_->get_silent_ifindexes())) {
+        port_watch_->on_ports_changed();
       }
-      if (have_tables_changed || status_.SerializeAsString() != previous_status) {
-        send_status();
+      update_ports();
+    }
+    if (are_tables_current_ &&
+        (have_tables_changed || is_check_due || fdb_changes.includes_any_mac(watched_macs_))) {
+      if (!update_entries() && !port_watch_) {
+        return;
       }
-    } else if (is_check_due && is_daemon_owner()) {
+      if (on_first_tables) {
+        std::exchange(on_first_tables, nullptr)();
+      }
+      // A port brings its network into the tables, and a new stream would delay its report.
+      if (is_check_due && !(port_watch_ && port_watch_->is_enabled()) && has_new_vni()) {
+        announced_vnis_ = list_device_vnis();
+        client_.set_hello(make_hello());
+        client_.close_stream();
+      }
+    } else if (is_check_due && !port_watch_ && is_daemon_owner()) {
       return;
     }
+    if (are_tables_current_) {
+      send_status(/*is_forced=*/have_tables_changed);
+    }
     const bool has_failed = close_status_ && close_status_->error_code() != grpc::CANCELLED;
-    const std::string& error = has_failed ? close_status_->error_message() : status_.error();
+    const std::string& error = has_failed ? close_status_->error_message() : sent_status_.error();
     if (std::exchange(logged_error, error) != error && !error.empty()) {
       spdlog::error("{}", error);
     }

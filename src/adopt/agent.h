@@ -1,5 +1,5 @@
-// The agent of an unmanaged host. It follows the host's own tables, keeps the kernel's forwarding
-// entries current, acknowledges moves and reports the arrival of guests.
+// A host's agent. It follows the host's own tables and reports its ports. While the kernel has the
+// traffic, it also keeps the forwarding entries current, acknowledges moves and reports arrivals.
 #pragma once
 
 #include <chrono>
@@ -7,6 +7,7 @@
 
 #include "adopt/fdb_monitor.h"
 #include "adopt/host_sync.h"
+#include "adopt/port_watch.h"
 #include "daemon/membership/controller_client.h"
 #include "daemon/membership/table_set.h"
 
@@ -16,16 +17,16 @@ class Agent {
  public:
   using Clock = std::chrono::steady_clock;
 
-  /// Connects at once. `mode` is not AGENT_MODE_NONE.
+  /// Connects at once. `mode` is not AGENT_MODE_NONE. Without `port_options`, it reports no port.
   Agent(std::string host_name, daemon::ControllerConfig controller, SyncOptions options,
-        schema::AgentMode mode);
+        schema::AgentMode mode, const std::optional<PortWatchOptions>& port_options = std::nullopt);
 
   /// For AGENT_MODE_SINGLE_RUN. Returns once the store has the acknowledgement. Throws RefusalError
   /// or common::InputError if a controller refuses the host, and else std::runtime_error.
   void run_once(Clock::duration timeout);
-  /// Returns once overlayd has the traffic. Besides reacting to tables and devices, it corrects the
-  /// entries after each `check_interval`.
-  void run_until_adopted(Clock::duration check_interval, std::function<void()> on_first_tables);
+  /// Without `port_options`, returns once overlayd has the traffic. Besides reacting to tables and
+  /// devices, it checks the entries and the ports after each `check_interval`.
+  void run_continuously(Clock::duration check_interval, std::function<void()> on_first_tables);
 
  private:
   /// A message, or the end of an attempt to hold a stream.
@@ -38,7 +39,11 @@ class Agent {
   schema::Hello make_hello();
   /// Applies the tables to the kernel and reports the result, as HostSync::apply_view().
   std::optional<SyncResult> apply_tables();
-  void send_status();
+  /// Returns false if overlayd has the traffic.
+  bool update_entries();
+  void update_ports();
+  /// Sends the status if it has changed, or if `is_forced`.
+  void send_status(bool is_forced);
   /// True if a VXLAN device has a VNI that neither the tables nor the stream's Hello had.
   bool has_new_vni() const;
 
@@ -50,6 +55,8 @@ class Agent {
   HostSync sync_{options_};
   bridge::LinkMonitor link_monitor_;
   FdbMonitor fdb_monitor_;
+  std::optional<PortWatch> port_watch_;
+  Clock::time_point check_time_;
 
   daemon::TableSet tables_;
   /// The networks that the stream has had. One that leaves the tables still has entries.
@@ -63,7 +70,10 @@ class Agent {
   bool are_tables_current_ = false;
   /// Why the last stream or attempt ended, unless tables have come since.
   std::optional<grpc::Status> close_status_;
+  /// Its error is that of the forwarding entries.
   schema::HostStatus status_;
+  std::string port_error_;
+  schema::HostStatus sent_status_;
 
   std::mutex mutex_;
   std::vector<Event> events_;

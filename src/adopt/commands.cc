@@ -30,7 +30,8 @@ void print_output(std::string_view text) {
 
 ImportOptions parse_import_options(const Arguments& arguments) {
   ImportOptions options{.host_name = arguments.host_name,
-                        .address = common::parse_ipv4(arguments.address)};
+                        .address = common::parse_ipv4(arguments.address),
+                        .libvirt_directory = arguments.ports.libvirt_directory};
   if (!arguments.address.empty() && !options.address) {
     throw common::InputError(fmt::format("--address {}: not an IPv4 address", arguments.address));
   }
@@ -72,8 +73,8 @@ void sync_host(const Arguments& arguments, HostSync& file_sync) {
               file_sync.get_options(),
               is_continuous ? schema::AGENT_MODE_CONTINUOUS : schema::AGENT_MODE_SINGLE_RUN);
   if (is_continuous) {
-    agent.run_until_adopted(to_duration(arguments.interval_seconds.value_or(0)),
-                            [] { sd_notify(0, "READY=1"); });
+    agent.run_continuously(to_duration(arguments.interval_seconds.value_or(0)),
+                           [] { sd_notify(0, "READY=1"); });
   } else {
     agent.run_once(to_duration(arguments.client.timeout_seconds));
   }
@@ -240,6 +241,17 @@ void run_import(const Arguments& arguments) {
   print_output(text);
 }
 
+void run_agent(const Arguments& arguments) {
+  constexpr double kDefaultIntervalSeconds = 5;
+  Agent agent(arguments.host_name, make_controller_config(arguments.client),
+              {.is_forced = arguments.adoption.is_forced, .waits_for_lock = false},
+              schema::AGENT_MODE_CONTINUOUS, arguments.ports);
+  // libvirt is ordered after the agent, and must not wait for a controller.
+  sd_notify(0, "READY=1");
+  agent.run_continuously(to_duration(arguments.interval_seconds.value_or(kDefaultIntervalSeconds)),
+                         nullptr);
+}
+
 void run_sync(const Arguments& arguments) {
   HostSync file_sync({arguments.adoption.is_forced, arguments.is_dry_run});
   bridge::LinkMonitor link_monitor;
@@ -284,8 +296,14 @@ void run_status(const Arguments& arguments) {
 }
 
 void run_wait_for_ports(const Arguments& arguments) {
-  wait_for_domain_ports(common::read_file("/dev/stdin"), arguments.adoption.paths,
-                        std::chrono::duration<double>(arguments.client.timeout_seconds));
+  const std::string domain_xml = common::read_file("/dev/stdin");
+  const std::chrono::duration<double> timeout(arguments.client.timeout_seconds);
+  if (arguments.hook_operation == "started") {
+    wait_for_armed_moves(domain_xml, arguments.ports, timeout);
+  } else {
+    wait_for_domain_ports(domain_xml, arguments.adoption.paths,
+                          load_agent_record(arguments.ports.agent_directory).has_value(), timeout);
+  }
 }
 
 void run_take_over(const Arguments& arguments) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "adopt/adoption.h"
+#include "adopt/port_watch.h"
 #include "ctl/operator_client.h"
 
 namespace overlay::adopt {
@@ -23,9 +24,13 @@ struct Arguments {
   std::optional<double> interval_seconds;
   bool is_json = false;
   AdoptionOptions adoption;
+  PortWatchOptions ports;
+  /// The operation for which libvirt has called its hook.
+  std::string hook_operation = "start";
 };
 
 void run_import(const Arguments& arguments);
+void run_agent(const Arguments& arguments);
 void run_sync(const Arguments& arguments);
 void run_wait_for_ports(const Arguments& arguments);
 void run_status(const Arguments& arguments);

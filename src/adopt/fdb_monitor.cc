@@ -4,9 +4,21 @@
 #include <net/ethernet.h>
 #include <netlink/msg.h>
 
+#include <algorithm>
+
 #include "wire/inner_frame.h"
 
 namespace overlay::adopt {
+
+bool FdbChanges::includes_any_mac(const std::set<uint64_t>& watched_macs) const {
+  return std::ranges::any_of(watched_macs,
+                             [&](uint64_t mac) { return is_incomplete || macs.contains(mac); });
+}
+
+bool FdbChanges::includes_any_port(const std::set<int>& watched_ifindexes) const {
+  return std::ranges::any_of(
+      watched_ifindexes, [&](int ifindex) { return is_incomplete || ifindexes.contains(ifindex); });
+}
 
 FdbMonitor::FdbMonitor() {
   constexpr std::string_view kOperation = "subscribe to changes of forwarding entries";
@@ -14,24 +26,26 @@ FdbMonitor::FdbMonitor() {
   io::check_netlink_result(nl_socket_set_nonblocking(socket_.get()), kOperation);
 }
 
-bool FdbMonitor::consume_changes(const std::set<uint64_t>& macs) {
-  bool has_changed = false;
+FdbChanges FdbMonitor::consume_changes() {
+  FdbChanges changes;
   // Each notification is a datagram of its own, far smaller than this.
   alignas(nlmsghdr) std::array<uint8_t, 4096> buffer;
   while (true) {
     const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), 0);
     if (size < 0 && errno != ENOBUFS) {
-      return has_changed;
+      return changes;
     }
     auto* header = reinterpret_cast<nlmsghdr*>(buffer.data());
     if (size < 0 || nlmsg_ok(header, static_cast<int>(size)) == 0) {
-      has_changed |= !macs.empty();
+      changes.is_incomplete = true;
       continue;
     }
     const nlattr* address = nlmsg_find_attr(header, sizeof(ndmsg), NDA_LLADDR);
-    has_changed |= static_cast<const ndmsg*>(nlmsg_data(header))->ndm_family == AF_BRIDGE &&
-                   address != nullptr && nla_len(address) == ETH_ALEN &&
-                   macs.contains(wire::load_mac(static_cast<const uint8_t*>(nla_data(address))));
+    const auto* entry = static_cast<const ndmsg*>(nlmsg_data(header));
+    if (entry->ndm_family == AF_BRIDGE && address != nullptr && nla_len(address) == ETH_ALEN) {
+      changes.macs.insert(wire::load_mac(static_cast<const uint8_t*>(nla_data(address))));
+      changes.ifindexes.insert(entry->ndm_ifindex);
+    }
   }
 }
 

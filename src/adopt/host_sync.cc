@@ -58,7 +58,10 @@ SyncResult inspect_moves(const HostView& view, std::span<const VxlanNetwork> net
 }  // namespace
 
 std::optional<SyncResult> HostSync::apply_view(const HostView& view) {
-  const common::FileDescriptor lock = acquire_host_lock();
+  const common::FileDescriptor lock = acquire_host_lock(options_.waits_for_lock);
+  if (!lock) {
+    return SyncResult{.is_postponed = true};
+  }
   if (is_daemon_owner()) {
     return std::nullopt;
   }

@@ -12,9 +12,13 @@ struct SyncOptions {
   bool is_forced = false;
   /// Prints the changes, and makes none.
   bool is_dry_run = false;
+  /// If false, a running take-over or hand-back postpones the changes.
+  bool waits_for_lock = true;
 };
 
 struct SyncResult {
+  /// See SyncOptions::waits_for_lock. The other fields then mean nothing.
+  bool is_postponed = false;
   /// Names the devices that were left out or send from another address. The others are current.
   std::string error;
   /// No entry leads to an earlier host of a VM that awaits this one.
@@ -29,8 +33,7 @@ class HostSync {
 
   const SyncOptions& get_options() const { return options_; }
 
-  /// Waits for a running take-over or hand-back. Changes nothing, and returns no result, if
-  /// overlayd has the traffic.
+  /// Changes nothing, and returns no result, if overlayd has the traffic.
   std::optional<SyncResult> apply_view(const HostView& view);
 
  private:

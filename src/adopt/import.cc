@@ -1,12 +1,13 @@
 #include "adopt/import.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <set>
 
 #include "adopt/host_view.h"
-#include "bridge/port_identity.h"
+#include "adopt/port_discovery.h"
 #include "common/address.h"
 #include "common/toml_reader.h"
 #include "inventory/validation.h"
@@ -44,39 +45,21 @@ uint32_t select_address(const ImportOptions& options, std::span<const VxlanNetwo
   return *addresses.begin();
 }
 
-uint64_t select_mac(const ImportOptions& options, const VxlanNetwork& network, const Link& port,
-                    uint64_t inventory_mac) {
-  if (const auto given = options.mac_by_interface.find(port.name);
+/// Returns 0 for an idle guest.
+uint64_t select_mac(const ImportOptions& options, const DiscoveredPort& port) {
+  const std::string& name = port.link->name;
+  if (const auto given = options.mac_by_interface.find(name);
       given != options.mac_by_interface.end()) {
     return given->second;
   }
-  std::vector<uint64_t> macs;
-  for (const FdbEntry& entry : network.fdb_entries) {
-    if (entry.ifindex == port.ifindex) {
-      macs.push_back(entry.mac);
-    }
+  if (!port.problem.empty()) {
+    throw InputError(fmt::format("{}; pass --mac {}=MAC", port.problem, name));
   }
-  if (inventory_mac != 0 && (macs.empty() || std::ranges::count(macs, inventory_mac) != 0)) {
-    return inventory_mac;
+  if (port.mac == 0) {
+    spdlog::warn("not imported: the guest of port {0} has not sent a frame; pass --mac {0}=MAC",
+                 name);
   }
-  for (const uint64_t mac : macs) {
-    if (bridge::get_port_address(mac) == port.mac) {
-      return mac;
-    }
-  }
-  if (macs.size() == 1 && bridge::has_derived_address(port)) {
-    throw InputError(fmt::format(
-        "bridge {0} has only the MAC address {1} on port {2}, whose own address {3} belongs to "
-        "another; pass --mac {2}=MAC",
-        network.bridge.name, common::format_mac(macs.front()), port.name,
-        common::format_mac(port.mac)));
-  }
-  if (macs.size() != 1) {
-    throw InputError(
-        fmt::format("bridge {0} has {1} MAC addresses on port {2}, expected 1; pass --mac {2}=MAC",
-                    network.bridge.name, macs.size(), port.name));
-  }
-  return macs.front();
+  return port.mac;
 }
 
 std::string select_vm_name(const schema::InventorySpec& inventory, const std::string& prefix) {
@@ -91,17 +74,26 @@ std::string select_vm_name(const schema::InventorySpec& inventory, const std::st
 
 /// An entry is the same VM if it has the same network and MAC address, whatever its interface.
 void import_network(const ImportOptions& options, const VxlanNetwork& vxlan_network,
-                    const NetworkView& known_vms, schema::InventorySpec& inventory) {
+                    const NetworkView& view, const HostEvidence& evidence,
+                    schema::InventorySpec& inventory) {
   schema::Network& network = find_or_add_entry(
       *inventory.mutable_networks(), [&](auto& entry) { return entry.vni() == vxlan_network.vni; });
   if (network.name().empty()) {
     network.set_name(fmt::format("vni-{}", vxlan_network.vni));
     network.set_vni(vxlan_network.vni);
   }
-  std::map<int, uint64_t> known_macs =
-      known_vms.identify_ports(vxlan_network, /*needs_strong_evidence=*/false);
-  for (const Link& port : vxlan_network.guest_ports) {
-    const uint64_t mac = select_mac(options, vxlan_network, port, known_macs[port.ifindex]);
+  bridge::InterfaceByMac known_vms;
+  for (const LocalVm& vm : view.local_vms) {
+    if (vm.is_adopted) {
+      known_vms[vm.mac] = vm.interface;
+    }
+  }
+  for (const DiscoveredPort& found : discover_ports(vxlan_network, known_vms, evidence)) {
+    const Link& port = *found.link;
+    const uint64_t mac = select_mac(options, found);
+    if (mac == 0) {
+      continue;
+    }
     for (schema::VmSpec& other : *inventory.mutable_vms()) {
       if (other.host() == options.host_name && other.vm().interface() == port.name) {
         other.mutable_vm()->clear_interface();
@@ -114,8 +106,7 @@ void import_network(const ImportOptions& options, const VxlanNetwork& vxlan_netw
     schema::Vm& vm = *spec.mutable_vm();
     if (vm.name().empty()) {
       vm.set_name(select_vm_name(inventory, options.host_name + "-" + port.name));
-      vm.set_guest_mtu(
-          std::min({port.mtu, vxlan_network.bridge.mtu, vxlan_network.vxlan_device.mtu}));
+      vm.set_guest_mtu(found.guest_mtu);
     }
     spec.set_host(options.host_name);
     spec.set_network(network.name());
@@ -180,8 +171,9 @@ void import_host(const ImportOptions& options, std::span<const Link> links,
     import_vxlan_port(inventory, host);
   }
   const HostView view = build_host_view(inventory, options.host_name);
+  const HostEvidence evidence = {links, read_domain_interfaces(options.libvirt_directory)};
   for (const VxlanNetwork& network : networks) {
-    import_network(options, network, view.get_network(network.vni), inventory);
+    import_network(options, network, view.get_network(network.vni), evidence, inventory);
   }
 }
 

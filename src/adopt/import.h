@@ -1,6 +1,7 @@
 // Describes an unmanaged host in the inventory.
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <span>
@@ -15,10 +16,12 @@ struct ImportOptions {
   std::string host_name;
   std::optional<uint32_t> address;
   std::map<std::string, uint64_t> mac_by_interface;
+  std::filesystem::path libvirt_directory;
 };
 
 /// Adds the host, its networks and its VMs to `inventory`. An entry that exists keeps its name and
-/// what the kernel does not know, such as tags. Throws common::InputError if a value is ambiguous.
+/// what the kernel does not know, such as tags. Leaves out, with a warning, a guest that has not
+/// shown its address. Throws common::InputError if a value is ambiguous.
 void import_host(const ImportOptions& options, std::span<const Link> links,
                  std::span<const VxlanNetwork> networks, schema::InventorySpec& inventory);
 

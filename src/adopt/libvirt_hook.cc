@@ -72,19 +72,58 @@ std::string find_missing_port(const std::vector<nlohmann::json>& expected_ports,
   return {};
 }
 
-}  // namespace
-
-void wait_for_domain_ports(const std::string& domain_xml, const DaemonPaths& paths,
-                           std::chrono::duration<double> timeout) {
+pugi::xml_document parse_domain(const std::string& domain_xml) {
   pugi::xml_document document;
   if (const pugi::xml_parse_result result = document.load_string(domain_xml.c_str()); !result) {
     throw common::InputError(fmt::format("the domain's XML is invalid: {}", result.description()));
   }
+  return document;
+}
+
+/// `find_obstacle` returns why the domain must still wait, or "".
+void wait_until_ready(std::chrono::duration<double> timeout, const auto& find_obstacle) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (std::string obstacle = find_obstacle(); !obstacle.empty(); obstacle = find_obstacle()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw RefusalError(obstacle);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace
+
+void wait_for_armed_moves(const std::string& domain_xml, const PortWatchOptions& options,
+                          std::chrono::duration<double> timeout) {
+  const std::string name = parse_domain(domain_xml).child("domain").child_value("name");
+  if (std::ranges::none_of(read_domain_interfaces(options.libvirt_directory),
+                           [&](const auto& entry) {
+                             return entry.second.domain_name == name &&
+                                    entry.second.migration_role == MigrationRole::kDestination;
+                           })) {
+    return;
+  }
+  wait_until_ready(timeout, [&]() -> std::string {
+    const std::optional<AgentRecord> record = load_agent_record(options.agent_directory);
+    if (!record) {
+      return {};
+    }
+    const auto obstacle = record->obstacle_by_domain.find(name);
+    return obstacle != record->obstacle_by_domain.end()
+               ? obstacle->second
+               : "`overlay-adopt agent` has not reported the domain; it is down, or has no tables";
+  });
+}
+
+void wait_for_domain_ports(const std::string& domain_xml, const DaemonPaths& paths,
+                           bool reports_ports, std::chrono::duration<double> timeout) {
+  const pugi::xml_document document = parse_domain(domain_xml);
   if (const std::optional<Steering> steering = Steering::find_classifier()) {
     wire::set_vxlan_port(steering->get_state().vxlan_port);
   }
   const std::vector<VxlanNetwork> networks =
-      bridge::find_vxlan_networks(Netlink().list_links(), {});
+      reports_ports ? std::vector<VxlanNetwork>()
+                    : bridge::find_vxlan_networks(Netlink().list_links(), {});
   std::vector<nlohmann::json> expected_ports;
   for (const pugi::xml_node interface :
        document.child("domain").child("devices").children("interface")) {
@@ -92,16 +131,9 @@ void wait_for_domain_ports(const std::string& domain_xml, const DaemonPaths& pat
       expected_ports.push_back(std::move(port));
     }
   }
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (!expected_ports.empty()) {
-    const std::string problem = find_missing_port(expected_ports, paths.runtime_directory);
-    if (problem.empty()) {
-      return;
-    }
-    if (std::chrono::steady_clock::now() > deadline) {
-      throw RefusalError(problem);
-    }
-    std::this_thread::sleep_for(kPollInterval);
+  if (!expected_ports.empty()) {
+    wait_until_ready(timeout,
+                     [&] { return find_missing_port(expected_ports, paths.runtime_directory); });
   }
 }
 

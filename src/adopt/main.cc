@@ -24,6 +24,8 @@ class CommandLine {
                  "Print the result of take-over, hand-back or status as JSON");
     add_import_options(
         add_command("import", "Print this host's networks and VMs as an inventory", run_import));
+    add_agent_options(add_command(
+        "agent", "Report this host's ports, and keep the kernel's entries current", run_agent));
     add_sync_options(add_command("sync", "Keep the kernel's forwarding entries current", run_sync));
     CLI::App& take_over = add_command("take-over", "Give the traffic to overlayd", run_take_over);
     add_adoption_options(take_over);
@@ -35,10 +37,9 @@ class CommandLine {
     app.add_subcommand("status", "Print who forwards, and the devices that have the classifier")
         ->callback([this] { selected_command_ = run_status; });
     add_adoption_options(add_command("hand-back", "Give the traffic to the kernel", run_hand_back));
-    add_daemon_path_options(
-        *app.add_subcommand("wait-for-ports",
-                            "Wait until overlayd has the ports of the libvirt domain on stdin")
-             ->callback([this] { selected_command_ = run_wait_for_ports; }));
+    add_hook_options(*app.add_subcommand("wait-for-ports",
+                                         "Wait until the libvirt domain on stdin can use its ports")
+                          ->callback([this] { selected_command_ = run_wait_for_ports; }));
   }
 
   int run_selected_command() const {
@@ -79,6 +80,43 @@ class CommandLine {
     command.add_option("--mac", arguments_.mac_assignments,
                        "INTERFACE=MAC of a guest that the bridge has no entry for");
     command.add_option("--merge", arguments_.inventory_path, "An inventory file to extend");
+    add_libvirt_option(command);
+  }
+
+  void add_libvirt_option(CLI::App& command) {
+    command
+        .add_option("--libvirt-directory", arguments_.ports.libvirt_directory,
+                    "Where libvirt keeps the status of its running domains")
+        ->capture_default_str();
+  }
+
+  void add_port_options(CLI::App& command) {
+    add_libvirt_option(command);
+    command
+        .add_option("--agent-directory", arguments_.ports.agent_directory,
+                    "Where the agent leaves its state for the libvirt hook")
+        ->capture_default_str();
+  }
+
+  void add_hook_options(CLI::App& command) {
+    add_daemon_path_options(command);
+    add_port_options(command);
+    command
+        .add_option("--operation", arguments_.hook_operation, "As libvirt passes it to its hook")
+        ->check(CLI::IsMember({"start", "started"}))
+        ->capture_default_str();
+  }
+
+  void add_agent_options(CLI::App& command) {
+    add_port_options(command);
+    add_entry_options(command, "Check the entries and the ports after this many seconds (5)");
+  }
+
+  void add_entry_options(CLI::App& command, const std::string& interval_help) {
+    command.add_option("--interval", arguments_.interval_seconds, interval_help)
+        ->check(CLI::Range(0.1, 86400.0));
+    command.add_flag("--force", arguments_.adoption.is_forced,
+                     "Replace other programs' entries, and remove those that the inventory lacks");
   }
 
   void add_sync_options(CLI::App& command) {
@@ -86,12 +124,7 @@ class CommandLine {
                        "Read this file instead of asking a controller");
     command.add_flag("--dry-run", arguments_.is_dry_run,
                      "Print the changes as input for `bridge -batch` and make none");
-    command
-        .add_option("--interval", arguments_.interval_seconds,
-                    "Keep running, and check the entries after this many seconds")
-        ->check(CLI::Range(0.1, 86400.0));
-    command.add_flag("--force", arguments_.adoption.is_forced,
-                     "Replace other programs' entries, and remove those that the inventory lacks");
+    add_entry_options(command, "Keep running, and check the entries after this many seconds");
   }
 
   void add_daemon_path_options(CLI::App& command) {

@@ -29,7 +29,10 @@ struct Arguments {
   std::string address;
   std::string rack;
   bool is_unmanaged = false;
-  bool is_exempt = false;
+  std::optional<bool> is_exempt;
+  std::optional<bool> reports_ports;
+  std::vector<std::string> default_tags;
+  std::optional<bool> accepts_libvirt_tags;
   uint32_t underlay_mtu = 0;
   uint16_t vxlan_port = 0;
   uint32_t vni = 0;
@@ -87,6 +90,16 @@ schema::InventoryEdit::SetPolicy::RuleList parse_rules(const std::vector<std::st
   for (const std::string& text : texts) {
     if (texts.size() > 1 || absl::AsciiStrToLower(text) != "none") {
       *list.add_rules() = parse_rule(text);
+    }
+  }
+  return list;
+}
+
+schema::InventoryEdit::SetPolicy::TagList parse_tags(const std::vector<std::string>& texts) {
+  schema::InventoryEdit::SetPolicy::TagList list;
+  for (const std::string& text : texts) {
+    if (texts.size() > 1 || absl::AsciiStrToLower(text) != "none") {
+      list.add_tags(parse_tag(text));
     }
   }
   return list;
@@ -221,8 +234,9 @@ class InventoryCommands {
           host.set_address(require_value(common::parse_ipv4(arguments.address), arguments.address,
                                          "an IPv4 address"));
           host.set_rack(arguments.rack);
-          host.set_unmanaged(arguments.is_unmanaged || arguments.is_exempt);
-          host.set_exempt(arguments.is_exempt);
+          host.set_unmanaged(arguments.is_unmanaged || arguments.is_exempt.value_or(false));
+          host.set_exempt(arguments.is_exempt.value_or(false));
+          host.set_reports_ports(arguments.reports_ports.value_or(false));
           host.set_underlay_mtu(arguments.underlay_mtu);
           host.set_vxlan_port(arguments.vxlan_port);
         });
@@ -230,7 +244,10 @@ class InventoryCommands {
     add.add_option("--rack", arguments_->rack, "Rack name");
     add.add_flag("--unmanaged", arguments_->is_unmanaged, "A host without overlayd");
     const std::string exempt_help = "An unmanaged host that keeps the old format for good";
-    add.add_flag("--exempt", arguments_->is_exempt, exempt_help);
+    add_optional_flag(add, "--exempt", arguments_->is_exempt, exempt_help);
+    const std::string reports_help =
+        "The inventory follows the ports that the host's agent reports";
+    add_optional_flag(add, "--reports-ports", arguments_->reports_ports, reports_help);
     add.add_option("--underlay-mtu", arguments_->underlay_mtu, "MTU toward an unmanaged host");
     add.add_option("--vxlan-port", arguments_->vxlan_port, "UDP port of the whole fleet's VXLAN");
 
@@ -238,13 +255,9 @@ class InventoryCommands {
              [](const Arguments& arguments, auto& edit) {
                edit.mutable_remove_hosts()->add_names(arguments.name);
              });
-    add_edit(group, "set", "Change a host's setting",
-             [](const Arguments& arguments, auto& edit) {
-               edit.mutable_set_exempt()->set_name(arguments.name);
-               edit.mutable_set_exempt()->set_value(arguments.is_exempt);
-             })
-        .add_option("--exempt", arguments_->is_exempt, exempt_help)
-        ->required();
+    CLI::App& set = add_edit(group, "set", "Change a host's setting", fill_host_setting);
+    set.add_option("--exempt", arguments_->is_exempt, exempt_help);
+    set.add_option("--reports-ports", arguments_->reports_ports, reports_help);
     add_edit(group, "manage", "Mark a host as running overlayd",
              [](const Arguments& arguments, auto& edit) {
                edit.mutable_set_managed()->set_name(arguments.name);
@@ -285,6 +298,8 @@ class InventoryCommands {
           network.set_omit_tags_to_fit(arguments.omits_tags_to_fit.value_or(false));
           network.set_loss_repair(arguments.has_loss_repair.value_or(false));
           *network.mutable_rules() = parse_rules(arguments.rules).rules();
+          *network.mutable_default_tags() = parse_tags(arguments.default_tags).tags();
+          network.set_accepts_libvirt_tags(arguments.accepts_libvirt_tags.value_or(false));
         });
     add.add_option("--vni", arguments_->vni, "Virtual network identifier")->required();
     add_policy_options(add);
@@ -375,15 +390,31 @@ class InventoryCommands {
     add_list_option(command, "--rule", arguments_->rules,
                     "All rules, each allow|deny:SOURCE_TAG:DESTINATION_TAG, where a tag may be "
                     "'any'; or 'none'");
+    add_list_option(command, "--default-tags", arguments_->default_tags,
+                    "The tags of a reported VM that has none of its own, or 'none'");
+    command.add_option("--libvirt-tags", arguments_->accepts_libvirt_tags,
+                       "true: a reported VM gets the tags in its libvirt domain's metadata");
+  }
+
+  static void fill_host_setting(const Arguments& arguments, schema::InventoryEdit& edit) {
+    if (arguments.is_exempt.has_value() == arguments.reports_ports.has_value()) {
+      throw InputError("host set needs either --exempt or --reports-ports");
+    }
+    auto& flag =
+        arguments.is_exempt ? *edit.mutable_set_exempt() : *edit.mutable_set_reports_ports();
+    flag.set_name(arguments.name);
+    flag.set_value(arguments.is_exempt.value_or(false) || arguments.reports_ports.value_or(false));
   }
 
   static void fill_network_setting(const Arguments& arguments, schema::InventoryEdit& edit) {
-    const std::array is_given = {!arguments.rules.empty() || !arguments.default_verdict.empty(),
-                                 arguments.omits_tags_to_fit.has_value(),
-                                 arguments.has_loss_repair.has_value()};
+    const std::array is_given = {
+        !arguments.rules.empty() || !arguments.default_verdict.empty() ||
+            !arguments.default_tags.empty() || arguments.accepts_libvirt_tags.has_value(),
+        arguments.omits_tags_to_fit.has_value(), arguments.has_loss_repair.has_value()};
     if (std::ranges::count(is_given, true) != 1) {
       throw InputError(
-          "network set needs either --rule and --default, of which one may be omitted, or "
+          "network set needs either any of --rule, --default, --default-tags and --libvirt-tags, "
+          "or "
           "--omit-tags-to-fit, or --loss-repair");
     }
     if (!is_given[0]) {
@@ -401,6 +432,12 @@ class InventoryCommands {
     }
     if (!arguments.default_verdict.empty()) {
       policy.set_default_deny(arguments.default_verdict == "deny");
+    }
+    if (!arguments.default_tags.empty()) {
+      *policy.mutable_default_tags() = parse_tags(arguments.default_tags);
+    }
+    if (arguments.accepts_libvirt_tags) {
+      policy.set_accepts_libvirt_tags(*arguments.accepts_libvirt_tags);
     }
   }
 

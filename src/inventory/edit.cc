@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <span>
 
+#include "inventory/reported_entries.h"
 #include "inventory/validation.h"
 #include "inventory/vxlan_port.h"
 #include "protocol/membership/vm_identity.h"
@@ -43,6 +44,7 @@ void copy_placement(const schema::Vm& source, schema::Vm& vm) {
   vm.set_awaited_revision(source.awaited_revision());
   vm.set_pulls_unmanaged_frames(source.pulls_unmanaged_frames());
   *vm.mutable_relay_host_addresses() = source.relay_host_addresses();
+  vm.set_port_state(source.port_state());
   vm.clear_old_interface();
   vm.clear_old_port_type();
 }
@@ -231,6 +233,7 @@ class ChangePlanner {
       case InventoryEdit::kSetTags: {
         schema::Vm vm = get_vm(inventory_, edit.set_tags().name());
         *vm.mutable_tags() = edit.set_tags().tags();
+        vm.clear_is_reported();
         return write_vm(std::move(vm));
       }
       case InventoryEdit::kSetVmOptions:
@@ -271,9 +274,11 @@ class ChangePlanner {
     }
   }
 
-  void write_network(const schema::Network& network) {
+  void write_network(schema::Network network) {
+    network.set_is_reported(network.is_reported() && !has_operator_settings(network));
     const NetworkEntry* current = inventory_.find_network(network.vni());
-    if (current != nullptr && current->network.name() != network.name() && !is_recovery_) {
+    if (current != nullptr && current->network.name() != network.name() && !is_recovery_ &&
+        !can_rename_network(*current)) {
       reject_entry("network", network.name(),
                    fmt::format("VNI {} belongs to network '{}'; remove that network first",
                                network.vni(), current->network.name()),
@@ -283,7 +288,7 @@ class ChangePlanner {
       change_.add_released_vnis(network.vni());
     }
     if (is_recovery_ || current == nullptr || !is_equal(current->network, network)) {
-      *change_.add_networks() = network;
+      *change_.add_networks() = std::move(network);
     }
   }
 
@@ -318,9 +323,10 @@ class ChangePlanner {
     for (const schema::Network& network : spec.networks()) {
       validate_network(network);
       const NetworkEntry* current = inventory_.find_network(network.name());
-      check_is_new("network", network.name(),
-                   listed_networks_.emplace(network.name(), &network).second,
-                   current != nullptr && !is_equal(current->network, network));
+      check_is_new(
+          "network", network.name(), listed_networks_.emplace(network.name(), &network).second,
+          current != nullptr && !is_equal(current->network, network) &&
+              !(current->network.is_reported() && current->network.vni() == network.vni()));
       if (const auto [owner, is_first] = listed_vnis_.emplace(network.vni(), &network); !is_first) {
         reject_entry(
             "network", network.name(),
@@ -335,15 +341,67 @@ class ChangePlanner {
       }
     }
     for (const schema::VmSpec& vm_spec : spec.vms()) {
-      const std::string& name = vm_spec.vm().name();
-      const schema::Vm* current = is_replacement_ ? nullptr : inventory_.find_vm(name);
-      schema::Vm vm = resolve_vm(vm_spec);
-      check_is_new("vm", name, listed_vms_.insert(name).second,
-                   current != nullptr && !has_same_settings(*current, vm));
-      if (current == nullptr) {
-        write_vm(std::move(vm));
+      write_vm_spec(vm_spec);
+    }
+  }
+
+  /// True if this replacement leaves the reported VMs of the host `name` to its reports.
+  bool keeps_reported_vms(const std::string& name) const {
+    const auto listed = listed_hosts_.find(name);
+    return is_replacement_ && !is_recovery_ && listed != listed_hosts_.end() &&
+           listed->second->reports_ports() && inventory_.find_host(name) != nullptr;
+  }
+
+  void write_vm_spec(const schema::VmSpec& spec) {
+    if (spec.vm().is_reported() && keeps_reported_vms(spec.host())) {
+      return check_reported_vm_unedited(inventory_, spec.vm());
+    }
+    const std::string& name = spec.vm().name();
+    schema::Vm vm = resolve_vm(spec);
+    const schema::Vm* current = is_replacement_ ? nullptr : inventory_.find_vm(name);
+    if (const schema::Vm* reported = find_replaced_report(vm)) {
+      replaced_reports_.insert(reported->name());
+      if (reported == current) {
+        current = nullptr;
+      } else if (!is_replacement_) {
+        change_.add_removed_vms(reported->name());
       }
     }
+    check_is_new("vm", name, listed_vms_.insert(name).second,
+                 current != nullptr && !has_same_settings(*current, vm));
+    if (current == nullptr) {
+      write_vm(std::move(vm));
+    }
+  }
+
+  /// The reported VM that has the address of the declared `vm`, or null.
+  const schema::Vm* find_replaced_report(const schema::Vm& vm) const {
+    const schema::Vm* owner = inventory_.find_vm(vm.vni(), vm.mac());
+    return owner != nullptr && owner->is_reported() && !vm.is_reported() && !is_recovery_ &&
+                   vm.port_type() == schema::PORT_TYPE_ADOPTED
+               ? owner
+               : nullptr;
+  }
+
+  bool is_host_kept(uint32_t address) const {
+    return !is_replacement_ || listed_hosts_.contains(inventory_.find_host(address)->host.name());
+  }
+
+  /// Between hosts that report their ports, the listed host is only the first one.
+  const schema::Host& select_host(const schema::Host& listed_host, schema::Vm& vm) const {
+    const schema::Vm* current = inventory_.find_vm(vm.vni(), vm.mac());
+    if (current == nullptr || is_recovery_ || !listed_host.reports_ports() ||
+        vm.port_type() != schema::PORT_TYPE_ADOPTED || !follows_port(inventory_, *current) ||
+        (current->name() != vm.name() && !current->is_reported()) ||
+        !is_host_kept(get_final_location(*current))) {
+      return listed_host;
+    }
+    const schema::Host& host = inventory_.find_host(get_final_location(*current))->host;
+    if (!current->is_reported() &&
+        (vm.interface().empty() || host.address() != listed_host.address())) {
+      vm.set_interface(current->interface());
+    }
+    return host;
   }
 
   /// A VM keeps its ID under a new name or a new address. Hosts may hold IDs that a restored store
@@ -352,7 +410,7 @@ class ChangePlanner {
     if (is_recovery_) {
       return 0;
     }
-    if (is_replacement_) {
+    if (is_replacement_ || find_replaced_report(vm) != nullptr) {
       const schema::Vm* owner = inventory_.find_vm(vm.vni(), vm.mac());
       if (owner != nullptr &&
           (owner->name() == vm.name() || get_final_location(*owner) == vm.host_address())) {
@@ -387,25 +445,28 @@ class ChangePlanner {
     schema::Vm vm = spec.vm();
     const HostEntry* current_host = inventory_.find_host(spec.host());
     const NetworkEntry* current_network = inventory_.find_network(spec.network());
-    const schema::Host& host = resolve_name(
+    const schema::Host& listed_host = resolve_name(
         listed_hosts_, current_host ? &current_host->host : nullptr, "host", spec.host(), vm);
     vm.set_vni(resolve_name(listed_networks_, current_network ? &current_network->network : nullptr,
                             "network", spec.network(), vm)
                    .vni());
+    if (const schema::Vm* reported = find_replaced_report(vm)) {
+      check_declared_port(*reported, vm);
+    }
+    const schema::Host& host = select_host(listed_host, vm);
     copy_placement({}, vm);
     vm.set_host_address(host.address());
     vm.set_id(select_vm_id(vm));
 
     // The hosts know a VM by its VNI and MAC, so one that is only renamed keeps its placement.
     const schema::Vm* current = inventory_.find_vm(vm.vni(), vm.mac());
-    const auto is_host_kept = [&](uint32_t address) {
-      return listed_hosts_.contains(inventory_.find_host(address)->host.name());
-    };
-    if (current != nullptr && is_replacement_ && !is_recovery_ &&
+    const auto is_kept = std::bind_front(&ChangePlanner::is_host_kept, this);
+    if (current != nullptr && (is_replacement_ || find_replaced_report(vm) != nullptr) &&
+        !is_recovery_ &&
         (current->name() == vm.name() || get_final_location(*current) == host.address()) &&
-        std::ranges::all_of(get_locations(*current), is_host_kept)) {
+        std::ranges::all_of(get_locations(*current), is_kept)) {
       copy_placement(*current, vm);
-      erase_former_hosts(vm, std::not_fn(is_host_kept));
+      erase_former_hosts(vm, std::not_fn(is_kept));
       relocate_vm(*current, vm, host, MoveKind::kListed);
     } else if (!recover_move(vm, host)) {
       // A lagging host may have an earlier location of this VNI and MAC, which must be superseded.
@@ -449,6 +510,12 @@ class ChangePlanner {
     if (policy.has_default_deny()) {
       network.set_default_deny(policy.default_deny());
     }
+    if (policy.has_default_tags()) {
+      *network.mutable_default_tags() = policy.default_tags().tags();
+    }
+    if (policy.has_accepts_libvirt_tags()) {
+      network.set_accepts_libvirt_tags(policy.accepts_libvirt_tags());
+    }
     validate_network(network);
     write_network(network);
   }
@@ -467,6 +534,7 @@ class ChangePlanner {
     if (options.has_is_gateway()) {
       vm.set_is_gateway(options.is_gateway());
     }
+    vm.clear_is_reported();
     write_vm(std::move(vm));
   }
 
@@ -474,6 +542,9 @@ class ChangePlanner {
     const schema::Vm& current = get_vm(inventory_, move.name());
     const HostEntry& destination = get_host(inventory_, move.host());
     schema::Vm vm = current;
+    if (get_final_location(current) != destination.host.address()) {
+      vm.clear_port_state();
+    }
     vm.set_interface(move.interface().empty() ? select_interface(current, destination)
                                               : move.interface());
     if (const uint32_t address = destination.host.address();
@@ -555,16 +626,38 @@ class ChangePlanner {
         change_.add_removed_hosts(name);
       }
     }
+    absl::flat_hash_set<uint32_t> kept_vnis;
+    for (const auto& [name, vm] : inventory_.get_vms()) {
+      if (listed_vms_.contains(name)) {
+        continue;
+      }
+      if (!is_report_kept(vm)) {
+        change_.add_removed_vms(name);
+        continue;
+      }
+      kept_vnis.insert(vm.vni());
+      schema::Vm kept = vm;
+      erase_former_hosts(kept, [&](uint32_t address) { return !is_host_kept(address); });
+      write_vm(std::move(kept));
+    }
     for (const auto& [vni, entry] : inventory_.get_networks()) {
-      if (!listed_vnis_.contains(vni)) {
+      if (!listed_vnis_.contains(vni) && !kept_vnis.contains(vni)) {
         change_.add_removed_networks(vni);
       }
     }
-    for (const auto& [name, vm] : inventory_.get_vms()) {
-      if (!listed_vms_.contains(name)) {
-        change_.add_removed_vms(name);
-      }
+  }
+
+  /// A file need not list a reported VM, nor its network if that is reported too.
+  bool is_report_kept(const schema::Vm& vm) const {
+    if (!vm.is_reported() || replaced_reports_.contains(vm.name())) {
+      return false;
     }
+    const schema::Network& network = inventory_.find_network(vm.vni())->network;
+    return keeps_reported_vms(inventory_.find_host(get_final_location(vm))->host.name()) &&
+           std::ranges::all_of(get_locations(vm),
+                               [&](uint32_t address) { return is_host_kept(address); }) &&
+           (listed_vnis_.contains(vm.vni()) ||
+            (network.is_reported() && !listed_networks_.contains(network.name())));
   }
 
   void remove_hosts(const InventoryEdit::RemoveHosts& removal) {
@@ -627,6 +720,8 @@ class ChangePlanner {
   absl::flat_hash_map<std::string, const schema::Network*> listed_networks_;
   absl::flat_hash_map<uint32_t, const schema::Network*> listed_vnis_;
   absl::flat_hash_set<std::string> listed_vms_;
+  /// The reported VMs that a listed one replaces.
+  absl::flat_hash_set<std::string> replaced_reports_;
   /// The VNI and MAC of each VM whose network the spec lists too.
   absl::flat_hash_set<std::pair<uint32_t, uint64_t>> listed_vm_keys_;
   AddressSet listed_addresses_;

@@ -19,7 +19,7 @@ using common::TomlReader;
 constexpr uint32_t kFileVersion = 1;
 /// No export is longer, with at most this many bytes for each entry, address and rule.
 constexpr size_t kMaxFileSize = size_t{1536} << 20;
-static_assert(kMaxHostCount * 300 + kMaxNetworkCount * 200 + kMaxVmCount * 800 +
+static_assert(kMaxHostCount * 300 + kMaxNetworkCount * 450 + kMaxVmCount * 800 +
                   kMaxTotalExtraMacCount * 21 + kMaxTotalRuleCount * 80 <=
               kMaxFileSize);
 const std::vector<std::string_view> kVerdictNames = {"deny", "allow"};
@@ -54,6 +54,7 @@ void read_host(TomlReader& table, schema::Host& host) {
   host.set_rack(table.get<std::string>("rack", ""));
   host.set_exempt(table.get<bool>("exempt", false));
   host.set_unmanaged(!table.get<bool>("managed", !host.exempt()));
+  host.set_reports_ports(table.get<bool>("reports_ports", false));
   host.set_underlay_mtu(table.get_integer<uint32_t>("underlay_mtu", kMinUnderlayMtu, kMaxMtu, 0));
   host.set_vxlan_port(table.get_integer<uint32_t>("vxlan_port", 1, UINT16_MAX, 0));
 }
@@ -64,6 +65,11 @@ void read_network(TomlReader& table, schema::Network& network) {
   network.set_default_deny(table.get_choice("default", kVerdictNames, 1) == 0);
   network.set_omit_tags_to_fit(table.get<bool>("omit_tags_to_fit", false));
   network.set_loss_repair(table.get<bool>("loss_repair", false));
+  network.set_is_reported(table.get<bool>("reported", false));
+  network.set_accepts_libvirt_tags(table.get<bool>("libvirt_tags", false));
+  for (const uint32_t tag : table.get_array<uint32_t>("default_tags")) {
+    network.add_default_tags(tag);
+  }
   for (TomlReader& rule_table : table.get_tables("rules")) {
     schema::Rule& rule = *network.add_rules();
     rule.set_allow(rule_table.get_choice("action", kVerdictNames) == 1);
@@ -101,6 +107,7 @@ void read_vm(TomlReader& table, schema::VmSpec& spec) {
     vm.add_extra_macs(*mac);
   }
   vm.set_is_gateway(table.get<bool>("is_gateway", false));
+  vm.set_is_reported(table.get<bool>("reported", false));
 }
 
 /// Appends `key = "value"` unless the value is empty.
@@ -129,6 +136,7 @@ void append_host(std::string& text, const schema::Host& host) {
   append_string(text, "rack", host.rack());
   text += host.unmanaged() ? "managed = false\n" : "";
   text += host.exempt() ? "exempt = true\n" : "";
+  text += host.reports_ports() ? "reports_ports = true\n" : "";
   text += host.underlay_mtu() != 0 ? fmt::format("underlay_mtu = {}\n", host.underlay_mtu()) : "";
   text += host.vxlan_port() != 0 ? fmt::format("vxlan_port = {}\n", host.vxlan_port()) : "";
 }
@@ -140,6 +148,11 @@ void append_network(std::string& text, const schema::Network& network) {
   text += network.default_deny() ? "default = \"deny\"\n" : "";
   text += network.omit_tags_to_fit() ? "omit_tags_to_fit = true\n" : "";
   text += network.loss_repair() ? "loss_repair = true\n" : "";
+  text += network.is_reported() ? "reported = true\n" : "";
+  text += network.accepts_libvirt_tags() ? "libvirt_tags = true\n" : "";
+  if (!network.default_tags().empty()) {
+    text += fmt::format("default_tags = [{}]\n", fmt::join(network.default_tags(), ", "));
+  }
   if (network.rules().empty()) {
     return;
   }
@@ -177,6 +190,7 @@ void append_vm(std::string& text, const schema::VmSpec& spec) {
   std::ranges::transform(vm.extra_macs(), std::back_inserter(macs), common::format_mac);
   text += macs.empty() ? "" : fmt::format("extra_macs = [\"{}\"]\n", fmt::join(macs, "\", \""));
   text += vm.is_gateway() ? "is_gateway = true\n" : "";
+  text += vm.is_reported() ? "reported = true\n" : "";
 }
 
 }  // namespace

@@ -31,6 +31,19 @@ bool is_ip_address(const std::string& text) {
                                       ::inet_pton(AF_INET6, text.c_str(), &address) == 1);
 }
 
+void validate_tags(std::string_view entry_type, const std::string& name,
+                   const google::protobuf::RepeatedField<uint32_t>& tags) {
+  if (static_cast<size_t>(tags.size()) > wire::kMaxTagCount) {
+    reject_entry(entry_type, name,
+                 fmt::format("{} tags exceed the limit of {}", tags.size(), wire::kMaxTagCount));
+  }
+  for (const uint32_t tag : tags) {
+    if (std::ranges::count(tags, tag) > 1) {
+      reject_entry(entry_type, name, fmt::format("tag {} is listed twice", tag));
+    }
+  }
+}
+
 void validate_vm(const schema::Vm& vm) {
   validate_name("vm", vm.name());
   const auto reject = [&](std::string_view cause) { reject_entry("vm", vm.name(), cause); };
@@ -47,14 +60,7 @@ void validate_vm(const schema::Vm& vm) {
                          is_unicast_mac(mac) ? "listed twice" : "not a unicast address"));
     }
   }
-  if (static_cast<size_t>(vm.tags_size()) > wire::kMaxTagCount) {
-    reject(fmt::format("{} tags exceed the limit of {}", vm.tags_size(), wire::kMaxTagCount));
-  }
-  for (const uint32_t tag : vm.tags()) {
-    if (std::ranges::count(vm.tags(), tag) > 1) {
-      reject(fmt::format("tag {} is listed twice", tag));
-    }
-  }
+  validate_tags("vm", vm.name(), vm.tags());
   if (!schema::PortType_IsValid(vm.port_type())) {
     reject(fmt::format("port type {} is unknown", static_cast<int>(vm.port_type())));
   }
@@ -309,6 +315,7 @@ void validate_host(const schema::Host& host) {
 
 void validate_network(const schema::Network& network) {
   validate_name("network", network.name());
+  validate_tags("network", network.name(), network.default_tags());
   if (network.vni() == 0 || network.vni() >= wire::kManagementVni) {
     reject_entry(
         "network", network.name(),

@@ -136,10 +136,11 @@ TEST_F(UnmanagedHostTest, ImportKeepsWhatTheInventorySaysOfKnownEntries) {
   EXPECT_EQ(inventory::format_inventory(run_import(known)), inventory::format_inventory(known));
 }
 
-TEST_F(UnmanagedHostTest, ImportNeedsOneMacAddressOnEachPort) {
+TEST_F(UnmanagedHostTest, ImportSkipsASilentPortAndRefusesAnAmbiguousOne) {
   run_shell("ip tuntap add silent mode tap; ip link set silent master br7");
-  EXPECT_THAT([&] { run_import(); },
-              ThrowsMessage<std::runtime_error>(HasSubstr("0 MAC addresses on port silent")));
+  const schema::InventorySpec spec = run_import();
+  ASSERT_EQ(spec.vms_size(), 1);
+  EXPECT_EQ(spec.vms(0).vm().interface(), "vnet0");
   const ImportOptions options{.mac_by_interface = {{"silent", 0x020000000009}}};
   EXPECT_THAT(inventory::format_inventory(run_import({}, options)), HasSubstr("local-silent"));
   run_shell("bridge fdb add 02:00:00:00:00:08 dev vnet0 master static");

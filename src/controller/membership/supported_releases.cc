@@ -47,6 +47,16 @@ void check_omitted_settings(const grpc::ServerContext& context,
   if (!is_cpp_client(context) || get_user_agent(context).find(" overlay/") != std::string::npos) {
     return;
   }
+  for (const schema::Host& host : spec.hosts()) {
+    const inventory::HostEntry* current = inventory.find_host(host.name());
+    if (current != nullptr && current->host.reports_ports() && !host.reports_ports()) {
+      throw inventory::RequestError(
+          inventory::RequestError::kRefused,
+          fmt::format("host '{}' has reports_ports, which overlayctl 0.4.0 would erase; export and "
+                      "apply with release " OVERLAY_VERSION,
+                      host.name()));
+    }
+  }
   for (const schema::Network& network : spec.networks()) {
     const inventory::NetworkEntry* current = inventory.find_network(network.vni());
     if (current != nullptr && current->network.loss_repair() && !network.loss_repair()) {

@@ -1,0 +1,49 @@
+// What libvirt knows of the running domains, from the status files that it keeps of them. Unlike
+// its API, those can be read while libvirtd is down, or waits for a hook.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/file_descriptor.h"
+
+namespace overlay::adopt {
+
+inline constexpr const char* kDefaultLibvirtDirectory = "/run/libvirt/qemu";
+
+enum class MigrationRole : uint8_t { kNone, kSource, kDestination };
+
+struct DomainInterface {
+  std::string domain_name;
+  uint64_t mac = 0;
+  MigrationRole migration_role = MigrationRole::kNone;
+  /// From the domain's metadata. Absent if they are invalid.
+  std::optional<std::vector<uint32_t>> tags;
+};
+
+/// By the name of the interface's device on the host.
+using DomainInterfaces = std::map<std::string, DomainInterface>;
+
+/// The result is empty if `directory` does not exist.
+DomainInterfaces read_domain_interfaces(const std::filesystem::path& directory);
+
+/// Tells whether a status file has changed.
+class DomainMonitor {
+ public:
+  explicit DomainMonitor(std::filesystem::path directory);
+  /// Readable after a change.
+  int get_descriptor() const { return descriptor_.get(); }
+  /// True if there was a change since the last call. Also follows a directory that is new.
+  bool consume_changes();
+
+ private:
+  std::filesystem::path directory_;
+  common::FileDescriptor descriptor_;
+  int watch_id_ = -1;
+};
+
+}  // namespace overlay::adopt

@@ -1,0 +1,60 @@
+// The part of the agent that reports ports: when to read them, what to send, and what to tell the
+// libvirt hook.
+#pragma once
+
+#include <chrono>
+
+#include "adopt/agent_record.h"
+#include "adopt/port_reporter.h"
+
+namespace overlay::adopt {
+
+struct PortWatchOptions {
+  std::filesystem::path libvirt_directory = kDefaultLibvirtDirectory;
+  std::filesystem::path agent_directory = kDefaultAgentDirectory;
+};
+
+class PortWatch {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  PortWatch(std::string host_name, PortWatchOptions options);
+
+  /// Readable after a change of a libvirt domain.
+  int get_descriptor() const { return domain_monitor_.get_descriptor(); }
+  /// The latest time for the next call of update_report().
+  Clock::time_point get_deadline() const;
+  bool is_enabled() const { return host_.reports_ports(); }
+  const std::set<int>& get_silent_ifindexes() const { return reporter_.get_silent_ifindexes(); }
+
+  void on_tables(const schema::TableUpdate& update);
+  void on_answer(const schema::PortAnswer& answer) { answer_ = answer; }
+  void on_stream_closed();
+  void on_ports_changed() { is_scan_due_ = true; }
+
+  /// Returns a report if the controller needs one. Call after each event.
+  std::optional<schema::PortReport> update_report(const daemon::TableSet& tables);
+  /// Names the ports that the inventory does not follow.
+  std::string describe_problems() const;
+
+ private:
+  std::optional<schema::PortReport> scan_ports(const daemon::TableSet& tables);
+  void save_record(std::optional<AgentRecord> record);
+
+  const std::string host_name_;
+  const PortWatchOptions options_;
+  DomainMonitor domain_monitor_{options_.libvirt_directory};
+  PortReporter reporter_{options_.libvirt_directory};
+  /// Empty until the first tables.
+  schema::Host host_;
+  bool is_scan_due_ = false;
+  Clock::time_point next_scan_time_;
+  /// The controller drops the ports that call for no change, but new tables may call for one.
+  bool needs_repeat_ = false;
+  bool is_stream_new_ = true;
+  std::string sent_report_;
+  schema::PortAnswer answer_;
+  std::optional<AgentRecord> saved_record_;
+};
+
+}  // namespace overlay::adopt
