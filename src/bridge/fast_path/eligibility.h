@@ -52,9 +52,11 @@ inline const NextHop* find_next_hop(wire::Ipv4Address peer, uint16_t source_port
   if (table == nullptr) {
     return nullptr;
   }
-  const uint32_t number =
-      table->hop_numbers[source_port % kLanePortCount +
-                         (destination_port == kGeneveUdpPort ? kLanePortCount : 0)];
+  uint64_t index =
+      source_port % kLanePortCount + (destination_port == kGeneveUdpPort ? kLanePortCount : 0);
+  // Linux 6.1 knows the range of the sum only from a later mask.
+  asm volatile("" : "+r"(index));
+  const uint32_t number = table->hop_numbers[index % (2 * kLanePortCount)];
   return number != 0 ? &table->hops[(number - 1) % kMaxPeerHopCount] : nullptr;
 }
 
