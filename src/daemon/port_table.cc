@@ -30,10 +30,7 @@ bool has_same_device(const schema::Vm& left, const schema::Vm& right) {
 /// A vhost-user port keeps its connection when its VM is renamed.
 bool can_keep_port(const PortTable::Entry& entry, const schema::Vm& vm, const TableSet& tables) {
   const bool is_same_vm = vm.id() == 0 || vm.id() == protocol::get_vm_id(entry.vm);
-  // The operator can name a reported network. Any other new name means that the VNI was reused.
-  const bool is_named_after_vni = vm.port_type() == schema::PORT_TYPE_ADOPTED &&
-                                  entry.network_name == fmt::format("vni-{}", vm.vni());
-  return (is_named_after_vni || entry.network_name == get_network_name(tables, vm)) &&
+  return entry.network_name == get_network_name(tables, vm) &&
          (has_same_device(entry.vm, vm) ||
           (is_same_vm && entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER &&
            vm.port_type() == schema::PORT_TYPE_VHOST_USER));
@@ -135,7 +132,6 @@ void PortTable::update_entries(const TableSet& tables) {
   for (auto& [key, entry] : entries_) {
     const schema::Vm& vm = tables.get_vms().at({key.vni, key.mac});
     entry.vm.set_id(vm.id());
-    entry.network_name = get_network_name(tables, vm);
     if (vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
       sockets_.set_vm_id(key, vm.id());
     }

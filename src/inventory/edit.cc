@@ -277,12 +277,13 @@ class ChangePlanner {
   void write_network(schema::Network network) {
     network.set_is_reported(network.is_reported() && !has_operator_settings(network));
     const NetworkEntry* current = inventory_.find_network(network.vni());
-    if (current != nullptr && current->network.name() != network.name() && !is_recovery_ &&
-        !can_rename_network(*current)) {
-      reject_entry("network", network.name(),
-                   fmt::format("VNI {} belongs to network '{}'; remove that network first",
-                               network.vni(), current->network.name()),
-                   RequestError::kRefused);
+    if (current != nullptr && current->network.name() != network.name() && !is_recovery_) {
+      reject_entry(
+          "network", network.name(),
+          fmt::format("VNI {} belongs to network '{}'; {}", network.vni(), current->network.name(),
+                      current->network.is_reported() ? "a host has reported it, so use that name"
+                                                     : "remove that network first"),
+          RequestError::kRefused);
     }
     if (is_recovery_ && inventory_.get_quarantines().contains(network.vni())) {
       change_.add_released_vnis(network.vni());

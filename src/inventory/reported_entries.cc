@@ -16,13 +16,6 @@ bool has_operator_settings(const schema::Network& network) {
   return settings.ByteSizeLong() != 0;
 }
 
-bool can_rename_network(const NetworkEntry& network) {
-  return network.network.is_reported() &&
-         std::ranges::all_of(network.vms_by_mac, [](const auto& entry) {
-           return entry.second->port_type() == schema::PORT_TYPE_ADOPTED;
-         });
-}
-
 bool follows_port(const Inventory& inventory, const schema::Vm& vm) {
   return vm.port_type() == schema::PORT_TYPE_ADOPTED &&
          inventory.find_host(get_final_location(vm))->host.reports_ports();

@@ -10,9 +10,6 @@ namespace overlay::inventory {
 /// lose.
 bool has_operator_settings(const schema::Network& network);
 
-/// True if `network` is reported, and has only adopted ports. Other ports are bound to its name.
-bool can_rename_network(const NetworkEntry& network);
-
 /// True if the hosts' reports decide on which host `vm` is.
 bool follows_port(const Inventory& inventory, const schema::Vm& vm);
 

@@ -1,0 +1,71 @@
+"""Migrations without a call to Overlay."""
+
+from harness import Layout, LinuxGuest, TapGuest, TcpStream, wait_until
+from scripted_cloud import (create_reporting_hosts, find_vm, remove_domain, run_hook, wait_for_vm,
+                            write_domain)
+
+
+def migrate_domain(guest, host):
+    """Follows libvirt's steps, with its hook."""
+    fleet, old_host = host.fleet, guest.host
+
+    def prepare_destination():
+        write_domain(host, guest, "migration in")
+        run_hook(host, guest)
+        assert fleet.get_status()["moving_vms"] == [find_vm(fleet, guest.mac)["name"]]
+
+    write_domain(old_host, guest, "migration out")
+    guest.migrate_guest(host, prepare_destination)
+    remove_domain(old_host, guest)
+    write_domain(host, guest)
+
+
+def test_domain_migrates_between_all_kinds_of_host(fleet):
+    h1, h2, h3, h4 = create_reporting_hosts(fleet, 4, adopted_count=2)
+    mover, *peers = (LinuxGuest(host) for host in (h1, h1, h4))
+    for peer in peers:
+        peer.wait_for_ping(mover.ipv4)
+    streams = [TcpStream(peer, mover) for peer in peers]
+    for host in (h2, h3, h4, h1):
+        migrate_domain(mover, host)
+        for stream in streams:
+            stream.wait_for_progress()
+        wait_for_vm(fleet, mover.mac, host=host.name)
+    fleet.run_overlayctl("wait", "--moves")
+    assert all(stream.finish_stream().is_clean for stream in streams)
+    assert "removed 1 VM" not in fleet.run_overlayctl("audit", "--limit=1000").stdout
+
+
+def test_failed_migration_is_cancelled(fleet):
+    h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=2)
+    mover, peer = LinuxGuest(h1), LinuxGuest(h2)
+    peer.wait_for_ping(mover.ipv4)
+    stream = TcpStream(peer, mover)
+    for is_source_first in (False, True):
+        write_domain(h1, mover, "migration out")
+        destination = TapGuest(h2, mac=mover.mac)
+        write_domain(h2, destination, "migration in")
+        run_hook(h2, destination)
+        steps = [destination.delete_guest, lambda: write_domain(h1, mover)]
+        steps.pop(is_source_first)()
+        wait_until(lambda: not fleet.get_status()["moving_vms"], "the move is cancelled")
+        steps.pop()()
+        remove_domain(h2, destination)
+        stream.wait_for_progress()
+        assert find_vm(fleet, mover.mac)["host"] == "h1"
+    assert stream.finish_stream().is_clean
+
+
+def test_guest_without_libvirt_is_followed_once_its_old_port_is_gone(fleet):
+    h1, h2, h3 = create_reporting_hosts(
+        fleet, 3, adopted_count=2,
+        layout=Layout(has_firewall_bridges=True, has_libvirt_addresses=False))
+    mover, peer = LinuxGuest(h1), LinuxGuest(h1)
+    peer.announce_address()
+    mover.wait_for_ping(peer.ipv4)
+    stream = TcpStream(peer, mover)
+    for host in (h2, h3, h1):
+        mover.migrate_guest(host)
+        wait_for_vm(fleet, mover.mac, host=host.name)
+        stream.wait_for_progress()
+    assert stream.finish_stream().is_clean
