@@ -9,8 +9,8 @@
 #include "datapath/fragment_cache.h"
 #include "datapath/hold_pool.h"
 #include "datapath/option_usage.h"
-#include "datapath/transport/header_log.h"
-#include "datapath/transport/sent_frames.h"
+#include "datapath/too_big_signal.h"
+#include "datapath/transport/sent_packets.h"
 #include "protocol/leases/control_budget.h"
 #include "protocol/leases/send_policy.h"
 #include "protocol/transport/lane_record.h"
@@ -21,22 +21,6 @@ namespace overlay::datapath {
 class ReceiveOffload;
 class SendOffload;
 
-/// A frame that was refused, or dropped by a path, for its size.
-struct TooBigSignal {
-  uint32_t vni;
-  /// The frame's first bytes: as much as an ICMP error can quote, or less if that is all we have.
-  std::vector<uint8_t> headers;
-  uint32_t frame_size;
-  uint32_t max_frame_size;
-  /// The frame was lost, but it fits the path now.
-  bool is_suspected = false;
-  /// The primary address of the frame's VM. If it is 0, `headers` are as they were on the wire.
-  wire::MacAddress sender = 0;
-  /// The frame's last 6 bytes if it may be a directed copy with a trailer, or 0 if they are
-  /// unknown.
-  wire::MacAddress trailer = 0;
-};
-
 /// What all parts of one engine share.
 struct Context {
   static constexpr protocol::RecordKey kUnleasedSenderKey = {protocol::RecordKind::kUnleasedSender};
@@ -45,6 +29,7 @@ struct Context {
       : config(std::move(config)),
         clock(clock),
         hold_pool(this->config.hold_capacity_bytes, counters, clock.now()),
+        sent_packets(counters, this->config.crash_log.get()),
         fragments(this->config.crash_log.get()),
         budget(this->config.worker_count),
         lane_record(*this->config.runtime_record, this->config.worker_index,
@@ -100,8 +85,7 @@ struct Context {
   Counters counters = {};
   OptionUsage option_usage;
   HoldPool hold_pool;
-  HeaderRecordPool header_records;
-  SentFrames sent_frames;
+  SentPacketStore sent_packets;
   FragmentCache fragments;
   protocol::ControlBudget budget;
   protocol::LaneRecord lane_record;

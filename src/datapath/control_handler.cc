@@ -212,11 +212,16 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
   if (context_.now >= context_.kernel_may_receive_at) {
     peer.get_inbound().invalidate_receipts(context_.now);
   }
+  OffloadedPaths offloaded_paths(context_.receive_offload, peer.get_inbound(), request.worker,
+                                 context_.now);
   if (request.type == MessageType::kMarker) {
     fenced_frames_.on_marker(peer, request);
+    offloaded_paths.collect_deliveries();
     transmitter_.add_reply(packet.source,
                            responder_.answer_marker(peer.get_inbound(), request, context_.now));
+    offloaded_paths.update_grants(responder_);
   } else if (request.type == MessageType::kReceiptRequest) {
+    offloaded_paths.collect_deliveries();
     transmitter_.add_reply(packet.source,
                            responder_.make_reply(peer.get_inbound(), request, context_.now));
   } else if (deferred_requests_.size() + take_over_requests_.size() < kMaxDeferredRequestCount) {
@@ -369,8 +374,12 @@ void ControlHandler::run_deferred() {
         responder_.on_implied_grant(wire::kOldFormat, context_.now);
         lease_releases_.on_implied_grant(wire::kOldFormat);
       }
+      OffloadedPaths offloaded_paths(context_.receive_offload, inbound, request.worker,
+                                     context_.now);
+      offloaded_paths.collect_deliveries();
       ControlMessage reply = responder_.answer_lease(inbound, request, context_.now,
                                                      tables_.get_revision(), context_.is_unmanaged);
+      offloaded_paths.update_grants(responder_);
       lease_releases_.complete_lease_reply(source, request, reply);
       repair_receiver_.complete_lease_reply(*peer, request, reply);
       if (inbound.get_worker(request.worker, context_.now)
@@ -392,6 +401,15 @@ void ControlHandler::run_deferred() {
                                   wire::kAllFormats & ~responder_.get_offered_formats());
     responder_.close_formats(deferred_close_->time);
     deferred_close_.reset();
+    for (const auto& [address, peer] : tables_.get_peers()) {
+      protocol::InboundPeer& inbound = peer->get_inbound();
+      for (uint8_t worker = 0; worker < inbound.get_worker_count(); ++worker) {
+        if (inbound.get_worker(worker, context_.now).offload != nullptr) {
+          OffloadedPaths(context_.receive_offload, inbound, worker, context_.now)
+              .update_grants(responder_);
+        }
+      }
+    }
   }
   lease_releases_.advance_closing();
 }
@@ -406,13 +424,12 @@ protocol::Time ControlHandler::get_deadline() const {
   const auto has_due_entry = [this](const auto& queue) {
     return !queue.empty() && !uplink_.is_waiting_for_workers(queue.front().backlog_token);
   };
-  if (has_due_entry(deferred_requests_) || has_due_entry(requested_reads_) ||
-      fences_.has_due_request() || deferred_close_) {
+  if (has_due_entry(deferred_requests_) || has_due_entry(requested_reads_) || deferred_close_) {
     return context_.now;
   }
-  return std::min({responder_.get_close_time(), take_over_check_at_, witnesses_.get_deadline(),
-                   lease_releases_.get_deadline(), fenced_frames_.get_deadline(),
-                   repair_receiver_.get_deadline()});
+  return std::min({responder_.get_close_time(), take_over_check_at_, fences_.get_deadline(),
+                   witnesses_.get_deadline(), lease_releases_.get_deadline(),
+                   fenced_frames_.get_deadline(), repair_receiver_.get_deadline()});
 }
 
 }  // namespace overlay::datapath

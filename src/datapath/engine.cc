@@ -117,7 +117,7 @@ Engine::~Engine() = default;
 
 void Engine::prefault_memory() {
   Context& context = implementation_->pipeline.context;
-  context.sent_frames.prefault_memory(context.config.worker_count);
+  context.sent_packets.prefault_memory(context.config.worker_count);
 }
 
 bool Engine::read_backlog() {

@@ -25,13 +25,21 @@ void Engine::replay_crash_log() {
           fragment.sent_at);
     }
   }
-  for (const CrashLog::Receipt& receipt : log->receipts.list_entries()) {
-    Peer* peer = pipeline.tables.find_peer(receipt.peer);
-    if (peer != nullptr && is_recent(receipt.received_at, kMaxHoldTime) &&
-        receipt.port_offset < wire::kMaxWorkerCount * wire::kLaneCount) {
-      peer->get_inbound()
-          .get_worker(receipt.port_offset / wire::kLaneCount, context.now)
-          .receipts.add(receipt.port_offset % wire::kLaneCount, receipt.hash);
+  const auto find_worker = [&](const auto& entry) -> protocol::InboundWorker* {
+    Peer* peer = pipeline.tables.find_peer(entry.peer);
+    return peer != nullptr && is_recent(entry.received_at, kMaxHoldTime) &&
+                   entry.port_offset < wire::kMaxWorkerCount * wire::kLaneCount
+               ? &peer->get_inbound().get_worker(entry.port_offset / wire::kLaneCount, context.now)
+               : nullptr;
+  };
+  for (const CrashLog::Receipt& entry : log->receipts.list_entries()) {
+    if (protocol::InboundWorker* worker = find_worker(entry)) {
+      worker->receipts.add_receipt(entry.receipt, entry.received_at);
+    }
+  }
+  for (const CrashLog::LargeFrameHash& entry : log->large_frame_hashes.list_entries()) {
+    if (protocol::InboundWorker* worker = find_worker(entry)) {
+      worker->large_frame_hashes.add(entry.port_offset % wire::kLaneCount, entry.hash);
     }
   }
   for (const CrashLog::Retransmission& frame : log->retransmissions.list_entries()) {

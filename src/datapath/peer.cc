@@ -22,6 +22,10 @@ constexpr uint16_t kHeartbeatFrameCount = 256;
 /// With two marker timeouts and protocol::kPathTimeout, a dead path is left within 200 ms.
 constexpr Duration kPathCheckInterval = 40ms;
 constexpr Duration kMaxPathCheckDelay = 6 * kPathCheckInterval;
+/// A path with this many unacknowledged packets pauses once a reply is overdue.
+constexpr uint32_t kWindowPacketCount = 3071;
+/// A path that fills its window in 30 ms sends this many in protocol::kPathTimeout.
+constexpr size_t kPausedWindowCount = 4;
 /// Preflight gives up a path whose round has been unanswered for this long.
 constexpr Duration kProbeTimeout = 2s;
 
@@ -41,8 +45,10 @@ Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule, c
       session_(context.round_trip),
       lanes_(context.lane_record, address),
       backlog_(context),
-      large_frames_(context, session_, lanes_, address),
-      resend_log_(context, session_) {}
+      size_losses_({context.sent_packets, context.counters, context.too_big_signals, session_,
+                    lanes_, address}),
+      tracker_(context.sent_packets, size_losses_, session_, lanes_, address),
+      large_frames_(tracker_, size_losses_, session_, lanes_) {}
 
 void Peer::set_unmanaged(bool is_unmanaged) {
   schema::Host host;
@@ -230,7 +236,7 @@ void Peer::on_heartbeat_due(wire::Format format) {
   reset_heartbeat_countdown();
   if (session_.request_heartbeat(format, context_.now) ||
       (may_pause_ && session_.is_silent(protocol::kFullWindowTimeout, context_.now) &&
-       resend_log_.get_full_window_paths() != 0)) {
+       get_full_window_paths() != 0)) {
     schedule_now();
   }
 }
@@ -268,7 +274,7 @@ void Peer::send_request(const wire::ControlMessage& request) {
     // Without a lease, the next frame follows a reply, which sets `accepts_aliases_`.
     mapping.set_uses_aliases(!is_unmanaged_ && !session_.is_unleased() &&
                              (accepts_aliases_ || !session_.has_any_lease(context_.now)));
-    mapping.set_digest_seed(resend_log_.get_digest_seed());
+    mapping.set_count_seed(tracker_.get_count_seed());
     mapping.set_stream_id(repair_sender_ != nullptr ? repair_sender_->get_stream_id()
                                                     : wire::kNoStreamId);
     mapping.set_round_trip_ms(session_.get_round_trip().get_latest() / 1ms);
@@ -278,7 +284,6 @@ void Peer::send_request(const wire::ControlMessage& request) {
     if (session_.get_last_sent(message.format) == session_.get_last_sent()) {
       reset_heartbeat_countdown();
     }
-    large_frames_.on_lease_request_sent();
   }
   if (message.type == MessageType::kMarker && repair_sender_ != nullptr &&
       wire::has_sequence_option(message.format)) {
@@ -291,8 +296,7 @@ void Peer::send_request(const wire::ControlMessage& request) {
   if (message.type == protocol::kPathFenceRequest && repair_sender_ != nullptr) {
     auto fence = protocol::parse_payload<paths::FenceRequest>(message);
     fence.set_stream_id(repair_sender_->get_stream_id());
-    fence.set_repeatable_paths(fence.paths() &
-                               ~resend_log_.get_unrepeatable_paths(lanes_, backlog_));
+    fence.set_repeatable_paths(fence.paths() & ~get_unrepeatable_paths());
     protocol::set_payload(message, fence);
   }
   if (message.type == protocol::kPathFenceRequest ||
@@ -358,6 +362,7 @@ void Peer::on_stage_notice(const wire::ControlMessage& notice) {
 
 void Peer::on_reply(const wire::ControlMessage& reply) {
   collect_offloaded_frames();
+  lanes_.collect_send_times();
   const Time now = context_.now;
   session_.get_round_trip().detect_local_pause(timer_deadline_, now);
   const auto status = protocol::parse_payload<paths::Status>(reply);
@@ -366,7 +371,7 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
   } else if (reply.type == MessageType::kMarkerReply) {
     on_marker_reply(reply, status);
   } else if (reply.type == MessageType::kReceiptReply) {
-    large_frames_.on_receipt_reply(reply);
+    size_losses_.on_receipt_reply(reply, now);
   } else if (reply.type == protocol::kPathFenceReply) {
     on_path_fence_reply(reply, status);
   } else if (reply.type == protocol::kMappingFenceReply) {
@@ -409,12 +414,13 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
     if (repair_sender_ != nullptr) {
       repair_sender_->on_lease_reply(status, request_time);
     }
-    const protocol::PathSet incomplete_paths = resend_log_.on_lease_reply(status, request_time);
+    const protocol::PathSet incomplete_paths =
+        tracker_.on_lease_reply(status, request_time, context_.now);
     protocol::visit_paths(status.is_overloaded() ? 0 : incomplete_paths, [&](PathId path) {
       lanes_.edit_path(path).on_last_frame_mismatch(request_time, session_, context_.now);
     });
   }
-  large_frames_.on_lease_reply(reply);
+  large_frames_.on_lease_reply(request_time, context_.now);
   // A reply also ends the retransmissions that were to check later frames.
   protocol::advance_time(checked_until_,
                          status.is_overloaded() ? protocol::kDistantPast : request_time);
@@ -425,21 +431,17 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
 
 void Peer::on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status) {
   session_.on_reply(reply, status.is_overloaded(), context_.now);
-  lanes_.collect_send_times();
   const PathId path = protocol::make_path_id(reply.format, reply.lane);
-  std::optional<protocol::MissingFrame> missing_frame;
+  const bool is_fenced = protocol::has_path(status.fenced_paths(), path);
+  protocol::MarkerVerdict verdict;
   // The kernel of an unmanaged host delivers frames that its overlayd does not see.
   if (status.last_frames_size() == 1 && status.last_frames(0).path() == path &&
-      !reply.is_unmanaged && !protocol::has_path(status.fenced_paths(), path)) {
-    missing_frame =
-        find_missing_frame(path, status.last_frames(0), protocol::get_request_time(reply));
+      !reply.is_unmanaged && !is_fenced) {
+    verdict = tracker_.on_marker_report(status.last_frames(0), protocol::get_request_time(reply),
+                                        context_.now);
   }
-  const Path::RoundResult result = lanes_.edit_path(path).on_marker_reply(
-      reply, protocol::has_path(status.fenced_paths(), path), session_, context_.get_link_mtu(),
-      context_.now, missing_frame);
-  if (result != Path::RoundResult::kNone && !missing_frame) {
-    large_frames_.on_round_complete(reply, result == Path::RoundResult::kMeasured);
-  }
+  lanes_.edit_path(path).on_marker_reply(reply, is_fenced, session_, context_.get_link_mtu(),
+                                         context_.now, verdict);
 }
 
 void Peer::on_uplink_error(const UplinkError& error,
@@ -448,7 +450,8 @@ void Peer::on_uplink_error(const UplinkError& error,
     session_.on_port_closed(error.format);
   }
   if (error.kind == UplinkError::Kind::kTooBig) {
-    if (large_frames_.on_too_big_hint(protocol::make_path_id(error.format, error.lane))) {
+    if (large_frames_.on_too_big_hint(protocol::make_path_id(error.format, error.lane),
+                                      context_.now)) {
       schedule_now();
     }
   } else if (request && (request->type == MessageType::kLeaseRequest || session_.is_unleased())) {
@@ -460,19 +463,33 @@ void Peer::on_uplink_error(const UplinkError& error,
   }
 }
 
+protocol::PathSet Peer::get_unrepeatable_paths() const {
+  // The copies would have to wait in the hold pool, whose capacity is extended meanwhile.
+  return backlog_.is_nearly_full(tracker_.get_byte_count())
+             ? protocol::kAllPaths
+             : tracker_.get_unrepeatable_paths(context_.now);
+}
+
+protocol::PathSet Peer::get_full_window_paths() const {
+  // A pause that the hold pool cannot sustain would only displace other frames.
+  return tracker_.select_paths([&](const SentRing& ring) {
+    return ring.packet_count >= kWindowPacketCount && ring.uncopied_until < ring.head->sent_at &&
+           !context_.hold_pool.is_nearly_full({}, kPausedWindowCount * ring.byte_count);
+  });
+}
+
 protocol::LaneDemand Peer::get_lane_demand() const {
   return {.holding_lanes = backlog_.get_holding_lanes(),
           .large_frame_lanes = backlog_.get_large_frame_lanes(),
-          .unconfirmed_paths =
-              large_frames_.get_unconfirmed_paths() | resend_log_.get_small_losses().get_paths(),
+          .unconfirmed_paths = large_frames_.get_unconfirmed_paths(),
           .probed_paths = probed_paths_,
-          .unrepeatable_paths = resend_log_.get_unrepeatable_paths(lanes_, backlog_),
+          .unrepeatable_paths = get_unrepeatable_paths(),
           .flush_time = flush_time_,
           .flushed_formats = flushed_formats_,
           .is_moving = context_.now - flush_polled_at_ < protocol::kMaxFlushRetryInterval,
           .may_hold = !backlog_.is_nearly_full(),
           .may_pause = may_pause_,
-          .full_window_paths = resend_log_.get_full_window_paths(),
+          .full_window_paths = get_full_window_paths(),
           .offloaded_lanes = get_offloaded_lanes()};
 }
 
@@ -583,8 +600,10 @@ void Peer::run_protocol() {
 Time Peer::send_requests() {
   const Time now = context_.now;
   update_probed_paths();
-  resend_log_.get_small_losses().settle_losses(lanes_);
-  Time deadline = large_frames_.send_requests(*this);
+  Time deadline = large_frames_.request_confirmations(now);
+  const bool has_receipts = wire::has_capability(capabilities_.value_or(wire::kLocalCapabilities),
+                                                 wire::Capability::kPathCounts);
+  deadline = std::min(deadline, size_losses_.send_requests(has_receipts, *this, now));
   const protocol::LaneDemand demand = get_lane_demand();
   const bool is_active =
       now - std::max(session_.get_last_sent(), answer_requested_at_) < protocol::kLeaseDuration ||
@@ -595,7 +614,7 @@ Time Peer::send_requests() {
   deadline = std::min(deadline, lanes_.send_requests(demand, is_active,
                                                      {session_, context_.budget, *this,
                                                       context_.get_link_mtu(), now}));
-  resend_log_.pin_paths(lanes_.get_fence_paths());
+  tracker_.pin_paths(lanes_.get_fence_paths());
   return std::min(deadline,
                   session_.send_requests(now, is_active,
                                          demand.holding_lanes != 0 || needs_route_search(), *this));
@@ -657,11 +676,9 @@ protocol::LaneSet Peer::get_flushed_lanes(Flush& flush) {
     // An unmanaged host acknowledges nothing.
     if (!session_.is_unleased() && !lanes_.is_lane_flushed(lane, session_, flush.sent_at)) {
       request_flush(wire::kAllFormats, flush.sent_at);
-    } else if (session_.is_unleased() ||
-               large_frames_.resolve_unacknowledged_frames(lane, flush.sent_at)) {
+    } else if (session_.is_unleased() || !size_losses_.has_frames(lane, flush.sent_at)) {
+      // After a move, a too-big signal could no longer be routed.
       flush.flushed_lanes |= 1U << lane;
-    } else {
-      schedule_now();
     }
   }
   return context_.config.dscp_classes.get_covered_buckets(flush.flushed_lanes);
@@ -710,8 +727,8 @@ void Peer::request_answer(bool do_frames_wait) {
 }
 
 void Peer::purge_network(uint32_t vni) {
-  large_frames_.purge_network(vni);
-  context_.sent_frames.purge_network(vni, context_.now);
+  size_losses_.purge_network(vni);
+  context_.sent_packets.purge_network(vni, context_.now);
 }
 
 void Peer::start_probe(uint32_t lane_count) {

@@ -6,11 +6,10 @@
 #include "datapath/leases/aliases.h"
 #include "datapath/transmitter.h"
 #include "datapath/transport/backlog.h"
-#include "datapath/transport/inbound_snapshots.h"
-#include "datapath/transport/large_frames.h"
+#include "datapath/transport/inbound_frames.h"
+#include "datapath/transport/large_frame_check.h"
 #include "datapath/transport/offloaded_lanes.h"
 #include "datapath/transport/repair_sender.h"
-#include "datapath/transport/resend_log.h"
 #include "protocol/adopted/unleased_barrier.h"
 #include "protocol/leases/inbound_aliases.h"
 #include "protocol/leases/responder.h"
@@ -123,33 +122,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
       }
       return true;
     }
-    const uint16_t port_offset = packet.source_port - wire::kFirstLanePort;
-    const protocol::PathId path = protocol::make_path_id(packet.format, port_offset);
-    protocol::InboundWorker& worker =
-        inbound_.get_worker(port_offset / wire::kLaneCount, context_.now);
-    if (inbound_.may_have_fences() && protocol::has_path(worker.paths.get_fenced_paths(), path)) {
-      return false;
-    }
-    if (context_.is_overtaken) [[unlikely]] {
-      worker.paths.on_overtaken_frame(path, wire::identify_frame(frame), context_.now);
-    } else {
-      worker.paths.on_frame(path, wire::identify_frame(frame), context_.now);
-    }
-    if (!worker.snapshot) [[unlikely]] {
-      write_snapshot(context_, address_, port_offset / wire::kLaneCount, worker);
-    }
-    if (protocol::InboundSnapshot* snapshot = worker.snapshot.value_or(nullptr)) {
-      snapshot->last_frames[path] = worker.paths.get_last_frame(path);
-    }
-    const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
-    if (outer_size > protocol::kBasePathMtu && frame.size() >= wire::kDigestedSize) {
-      const uint64_t hash = wire::hash_large_frame(frame.data(), outer_size);
-      worker.receipts.add(protocol::get_port_index(path), hash);
-      if (CrashLog* log = context_.config.crash_log.get()) {
-        log->receipts.append({context_.now, hash, address_, port_offset});
-      }
-    }
-    return true;
+    return record_frame(context_, inbound_, packet, frame);
   }
 
   void on_repair_request(paths::Retransmission request);
@@ -159,8 +132,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void on_offloaded_packet(const OffloadedPacket& packet);
   /// Takes the lanes back from the classifier, until the next run_protocol().
   void revoke_offloaded_lanes(protocol::LaneSet lanes = protocol::kAllLanes);
-  /// Call before Context::send_offload changes.
-  void release_send_offload();
   void on_agent_message(const wire::ControlMessage& message);
   /// Takes a lease, marker, fence or receipt reply to this worker, or a stage notice.
   void on_reply(const wire::ControlMessage& reply);
@@ -231,8 +202,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void save(state::Peer& saved, HeldFrameCodec& codec) const;
   void restore(const state::Peer& saved, HeldFrameCodec& codec);
   void restore_large_frame(const CrashLog::LargeFrame& frame) {
-    large_frames_.restore_frame(frame);
-    schedule_now();
+    if (wire::has_format(context_.policy.build_formats, protocol::get_format(frame.path))) {
+      size_losses_.restore_frame(frame);
+      schedule_now();
+    }
   }
 
  private:
@@ -292,16 +265,29 @@ class alignas(64) Peer final : private protocol::RequestSink {
     lanes_.get_lane(lane).prefetch_for_sent();
     unstamped_lanes_ |= 1U << lane;
     const size_t outer_size = wire::kOuterHeaderSize + header.size + frame.bytes.size();
-    if (outer_size > protocol::kBasePathMtu &&
-        large_frames_.add_frame(path, lane, *encapsulation, frame, outer_size, timer_deadline_)) {
-      schedule_now();
-    }
-    resend_log_.add_frame(path, lane, encapsulation, frame, outer_size);
+    track_packet(path,
+                 {.encapsulation = encapsulation,
+                  .sent_at = context_.now,
+                  .frame_size = static_cast<uint32_t>(frame.bytes.size()),
+                  .outer_size = static_cast<uint16_t>(outer_size),
+                  .lane = lane},
+                 frame);
     if (--heartbeat_countdown_ == 0) [[unlikely]] {
       on_heartbeat_due(protocol::get_format(path));
     }
     transmitter_.flush_if_full();
   }
+
+  /// `frame` is what is copied of `packet`.
+  void track_packet(protocol::PathId path, SentPacket packet, const ValidatedFrame& frame) {
+    if (tracker_.add_packet(path, std::move(packet), frame) &&
+        timer_deadline_ > context_.now + LargeFrameCheck::kConfirmationDelay) {
+      schedule_now();
+    }
+  }
+  /// See protocol::LaneDemand.
+  protocol::PathSet get_unrepeatable_paths() const;
+  protocol::PathSet get_full_window_paths() const;
 
   /// RepairSender::on_frame_sent(), if the peer reads numbers on `path`.
   void number_frame(protocol::PathId path,
@@ -345,10 +331,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void on_lease_reply(wire::ControlMessage reply, const paths::Status& status);
   void on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status);
   void on_path_fence_reply(const wire::ControlMessage& reply, const paths::Status& status);
-  /// Returns the oldest frame that may still arrive behind the marker, or be sent again.
-  std::optional<protocol::MissingFrame> find_missing_frame(protocol::PathId path,
-                                                           const paths::LastFrame& last_frame,
-                                                           protocol::Time marker_time);
   /// Puts the frames that the fenced path has not delivered back into their lanes.
   void resend_frames(const paths::LastFrame& last_frame, protocol::Time last_delivery,
                      protocol::Time drained_until);
@@ -443,8 +425,9 @@ class alignas(64) Peer final : private protocol::RequestSink {
   protocol::PeerSession session_;
   protocol::LaneTable lanes_;
   Backlog backlog_;
-  LargeFrames large_frames_;
-  ResendLog resend_log_;
+  SizeLosses size_losses_;
+  DeliveryTracker tracker_;
+  LargeFrameCheck large_frames_;
 };
 
 }  // namespace overlay::datapath

@@ -25,7 +25,7 @@ Time get_last_delivery(const wire::ControlMessage& reply, const paths::LastFrame
   using namespace std::chrono_literals;
   const protocol::Duration idle_time =
       std::chrono::microseconds(std::min<uint64_t>(last_frame.idle_us(), 24h / 1us));
-  const Time last_delivery = datapath::get_last_delivery(idle_time, now);
+  const Time last_delivery = protocol::get_latest_time(idle_time, now);
   // Its margin would cost the frames that the first lease has released. Idle times are rounded.
   const auto [cookie, received_at] = session.get_first_cookie();
   const bool was_never_used =
@@ -143,7 +143,7 @@ void Peer::update_pausing() {
       context_.hold_pool.extend_capacity(now + std::chrono::seconds(1));
     }
   }
-  may_pause_ = resend_log_.has_digest_seed() && !is_nearly_full &&
+  may_pause_ = tracker_.get_count_seed() != 0 && !is_nearly_full &&
                now - pause_abandoned_at_ > protocol::kLeaseDuration;
 }
 
@@ -161,7 +161,7 @@ Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
 }
 
 void Peer::release_frames() {
-  if (resend_log_.take_gap_flag()) {
+  if (tracker_.take_gap_flag()) {
     backlog_.on_frame_lost();
   }
   if ((session_.is_unleased() && unleased_barrier_.is_awaiting_probe(context_.now)) ||
@@ -228,7 +228,7 @@ bool Peer::release_first_frame(Backlog::Turn turn, const HeldFrame& head) {
                    ValidatedFrame::from_bytes(frame->get_bytes()),
                    wire::classify_flow(frame->get_bytes()).ecn);
     if (backlog_.is_lost_frame(lane, *frame)) {
-      resend_log_.mark_repeat(admissions_[lane].path);
+      tracker_.mark_repeat(admissions_[lane].path);
     }
   } else {
     handle_oversize_frame(lane, *frame, *header);
@@ -292,52 +292,37 @@ void Peer::on_path_fence_reply(const wire::ControlMessage& reply, const paths::S
       });
 }
 
-std::optional<protocol::MissingFrame> Peer::find_missing_frame(protocol::PathId id,
-                                                               const paths::LastFrame& last_frame,
-                                                               Time marker_time) {
-  protocol::Path& path = lanes_.edit_path(id);
-  if (marker_time > path.get_last_sent()) {
-    resend_log_.on_final_report(last_frame);
-  }
-  const std::optional<protocol::MissingFrame> missing_frame = resend_log_.find_missing_frame(
-      last_frame, marker_time, path.get_drained_until(session_), path.get_mtu().get_limit(),
-      [&](const protocol::MissingFrame& frame) {
-        return lanes_.should_repeat(id, frame, session_, context_.now);
-      });
-  // Under a steady stream, no marker follows the last frame until the lanes hold those of this
-  // size.
-  if (resend_log_.has_missing_small_frame(last_frame, path.get_mtu().get_passed_at(),
-                                          marker_time)) {
-    path.get_mtu().on_frame_lost();
-  }
-  return missing_frame;
-}
-
 void Peer::resend_frames(const paths::LastFrame& last_frame, Time last_delivery,
                          Time drained_until) {
   const protocol::PathId path = last_frame.path();
   HoldPool& pool = context_.hold_pool;
   std::array<HoldQueue, kLaneCount> lost_frames;
-  size_t large_count = 0;
   size_t max_size = 0;
-  resend_log_.take_lost_frames(
-      last_frame, last_delivery, drained_until, [&](const SentFrame& copy) {
-        const VmKey source = copy.encapsulation->source;
-        large_count += copy.outer_size > protocol::kBasePathMtu ? 1 : 0;
-        max_size = std::max<size_t>(max_size, copy.outer_size);
-        if ((repair_sender_ == nullptr || repair_sender_->on_tail_lost(path, copy)) &&
-            !context_.sent_frames.is_forgotten(source.vni, copy.sent_at)) {
-          ++context_.counters[kResent];
-          const DecodedFrame lost = decode_sender(tables_, source.vni, context_.config.address,
-                                                  ValidatedFrame::from_bytes(copy.get_bytes()),
-                                                  accepts_aliases_, /*is_outbound=*/true);
-          pool.push(lost_frames[copy.lane],
-                    lost.receiver != nullptr
-                        ? pool.allocate_for(lost.receiver->key.mac, lost.frame, copy.encapsulation,
-                                            copy.sent_at)
-                        : pool.allocate(lost.frame, copy.encapsulation, source, copy.sent_at));
-        }
-      });
+  const auto resend_packet = [&](const SentPacket& copy) {
+    const VmKey source = copy.encapsulation->source;
+    max_size = std::max<size_t>(max_size, copy.outer_size);
+    if ((repair_sender_ != nullptr && !repair_sender_->on_tail_lost(path, copy)) ||
+        context_.sent_packets.is_forgotten(source.vni, copy.sent_at)) {
+      return;
+    }
+    ++context_.counters[kResent];
+    std::vector<uint8_t> bytes(copy.get_bytes().begin(), copy.get_bytes().end());
+    if (copy.is_offloaded) {
+      wire::complete_partial_checksum(bytes);
+    }
+    const DecodedFrame lost =
+        decode_sender(tables_, source.vni, context_.config.address,
+                      ValidatedFrame::from_bytes(bytes), accepts_aliases_, /*is_outbound=*/true);
+    pool.push(lost_frames[copy.lane],
+              lost.receiver != nullptr
+                  ? pool.allocate_for(lost.receiver->key.mac, lost.frame, copy.encapsulation,
+                                      copy.sent_at)
+                  : pool.allocate(lost.frame, copy.encapsulation, source, copy.sent_at));
+  };
+  const Time start_time = context_.lane_record.get_start_time();
+  const Time resend_start = std::max(drained_until, context_.now - kMaxHoldTime);
+  tracker_.on_fence_report(last_frame, last_delivery, resend_start,
+                           /*may_hold_earlier_frames=*/resend_start < start_time, resend_packet);
   if (max_size != 0) {
     lanes_.start_quarantine(path);
   }
@@ -350,9 +335,6 @@ void Peer::resend_frames(const paths::LastFrame& last_frame, Time last_delivery,
                             }
                           });
   }
-  if (large_count != 0) {
-    large_frames_.remove_newest_frames(path, large_count);
-  }
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
     if (!lost_frames[lane].empty()) {
       close_lane(lane);
@@ -364,9 +346,9 @@ void Peer::resend_frames(const paths::LastFrame& last_frame, Time last_delivery,
 
 void Peer::create_repair_sender() {
   repair_sender_ = std::make_unique<RepairSender>(
-      RepairSender::Environment{context_, transmitter_, tables_, session_, lanes_, large_frames_,
+      RepairSender::Environment{context_, transmitter_, tables_, session_, lanes_, size_losses_,
                                 address_},
-      resend_log_.get_digest_seed());
+      tracker_.get_count_seed());
 }
 
 void Peer::number_frame(protocol::PathId path,

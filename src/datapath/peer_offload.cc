@@ -63,11 +63,6 @@ void Peer::revoke_offloaded_lanes(LaneSet lanes) {
   }
 }
 
-void Peer::release_send_offload() {
-  revoke_offloaded_lanes();
-  offloaded_lanes_.reset();
-}
-
 void Peer::collect_offloaded_frames() {
   if (offloaded_lanes_ == nullptr) {
     return;
@@ -76,6 +71,10 @@ void Peer::collect_offloaded_frames() {
   offloaded_lanes_->collect_frames(context_.now, [&](uint8_t lane, uint32_t frame_count) {
     // Read after the count, so that no frame is younger than its lane's last-sent time.
     context_.update_time();
+    track_packet(
+        offloaded_lanes_->get_grant(lane).path,
+        {.sent_at = context_.now, .frame_count = frame_count, .lane = lane, .is_offloaded = true},
+        {});
     on_offloaded_frames(lane, frame_count, context_.now);
   });
 }
@@ -87,6 +86,24 @@ void Peer::on_offloaded_packet(const OffloadedPacket& packet) {
   context_.now = std::max(context_.now, packet.sent_at);
   const Time sent_at =
       std::max(packet.sent_at, offloaded_lanes_->get_collected_until() + Duration(1));
+  SentPacket record = {.sent_at = sent_at,
+                       .frame_count = packet.segment_count,
+                       .lane = packet.lane,
+                       .is_offloaded = true};
+  ValidatedFrame frame = {};
+  // The frame's VM may have been removed since.
+  const Vm* source =
+      packet.bytes.size() >=
+              std::clamp<size_t>(packet.frame_size, wire::kEthernetHeaderSize, kRecordedHeadersSize)
+          ? tables_.find_vm({packet.vni, wire::load_mac(&packet.bytes[6])})
+          : nullptr;
+  if (source != nullptr && source->encapsulation != nullptr) {
+    record.encapsulation = source->encapsulation;
+    record.frame_size = packet.frame_size;
+    record.outer_size = packet.outer_size;
+    frame = ValidatedFrame::from_bytes(packet.bytes);
+  }
+  track_packet(offloaded_lanes_->get_grant(packet.lane).path, std::move(record), frame);
   on_offloaded_frames(packet.lane, packet.segment_count, sent_at);
 }
 

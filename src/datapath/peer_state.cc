@@ -38,8 +38,7 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   }
   inbound_aliases_.save(saved);
   lanes_.save(saved);
-  large_frames_.save(saved);
-  resend_log_.save(saved, codec);
+  tracker_.save(*saved.mutable_delivery_tracker(), codec);
   for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
     if (backlog_.has_frames(lane)) {
       state::LaneBacklog& saved_backlog = *saved.add_backlogs();
@@ -72,16 +71,15 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec) {
   heartbeat_countdown_ = std::clamp<uint32_t>(saved.heartbeat_countdown(), 1, heartbeat_countdown_);
   frame_rate_.set_exceeded_until(protocol::read_time(saved.spread_until()));
   lanes_.restore(saved, context_.get_link_mtu(), context_.now);
-  resend_log_.restore(saved, codec);
+  tracker_.restore(saved.delivery_tracker(), codec, context_.now);
   if (saved.lanes().empty()) {
     // The lanes begin anew, and only a new lease's reply tells them which paths are fenced.
     for (const wire::Format format : wire::kFormats) {
       session_.revoke_grants(format, context_.now);
     }
   }
-  for (const state::HeaderLog& saved_log : saved.header_logs()) {
-    protocol::check_state(saved_log.path() < protocol::kPathCount, "path");
-    large_frames_.restore_log(saved_log.path(), saved_log);
+  for (const state::SizeLoss& loss : compat::list_uncopied_large_frames(saved)) {
+    size_losses_.restore(loss);
   }
   for (const state::LaneBacklog& saved_backlog : saved.backlogs()) {
     protocol::check_state(saved_backlog.lane() < wire::kLaneCount, "lane index");

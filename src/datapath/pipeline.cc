@@ -1025,8 +1025,7 @@ void Pipeline::route_too_big_signal(TooBigSignal& signal) {
   const uint32_t link_header_size = wire::get_link_header_size(frame.bytes);
   const uint32_t ip_mtu = signal.max_frame_size - std::min(link_header_size, signal.max_frame_size);
   std::array<uint8_t, wire::kMaxTooBigReplySize> buffer;
-  const wire::Bytes headers =
-      frame.bytes.first(std::min(frame.bytes.size(), HeaderRecord::kHeadersSize));
+  const wire::Bytes headers = frame.bytes.first(std::min(frame.bytes.size(), kRecordedHeadersSize));
   if (signal.is_suspected) {
     observer_.on_suspected_too_big(source->key, headers, signal.frame_size, ip_mtu);
     return;

@@ -149,6 +149,9 @@ void Tables::remove_entries(const schema::TableUpdate& update, VmListener& liste
           return entry.second.version > revision_ && entry.second.host == address;
         })) {
       on_peer_removed(address);
+      if (Peer* peer = find_peer(address)) {
+        peer->revoke_offloaded_lanes();
+      }
       peers_.erase(address);
     }
   }

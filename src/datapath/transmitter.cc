@@ -72,7 +72,7 @@ void Transmitter::flush() {
     context_.hold_pool.free(frame);
   }
   sent_frames_.clear();
-  context_.sent_frames.expire_frames(context_.now);
+  context_.sent_packets.expire_packets(context_.now);
 }
 
 }  // namespace overlay::datapath

@@ -21,6 +21,9 @@ inline constexpr Duration kMaxPacketLifetime = std::chrono::seconds(2);
 /// Lengthens a wait so that it holds between two clocks that each drift by under 1%.
 constexpr Duration add_drift_margin(Duration duration) { return duration + duration * 21 / 1000; }
 
+/// The latest local time at which an event can have happened that a peer has called `age` old.
+constexpr Time get_latest_time(Duration age, Time now) { return now - (age - age / 32); }
+
 /// After this long, no frame that was sent before a fence is still in the underlay.
 inline constexpr Duration kFenceDuration = add_drift_margin(kMaxPacketLifetime);
 

@@ -47,6 +47,6 @@ inline constexpr CapabilitySet kLocalCapabilities =
     to_set(Capability::kPayloads) | to_set(Capability::kLeaseRelease) |
     to_set(Capability::kPathFences) | to_set(Capability::kRoutes) |
     to_set(Capability::kExemptHosts) | to_set(Capability::kEcho) | to_set(Capability::kAliases) |
-    to_set(Capability::kLossRepair);
+    to_set(Capability::kLossRepair) | to_set(Capability::kPathCounts);
 
 }  // namespace overlay::wire

@@ -23,7 +23,7 @@ enum class MessageType : uint8_t {
   kMarkerReply = 3,
   /// The sender's offered formats changed. It has no reply.
   kStageNotice = 8,
-  /// Asks for the hashes of the large frames that arrived on a lane.
+  /// Asks which frames have arrived on a path, of those that a small MTU could have dropped.
   kReceiptRequest = 10,
   kReceiptReply = 11,
 };
@@ -71,17 +71,17 @@ struct ControlMessage {
   Cookie cookie;
   /// Only in markers and their replies.
   uint8_t unused_marker_byte = 0;
-  /// Only in lease and marker replies: a digest of the large frames received from each source port.
+  /// Only in lease and marker replies to release 0.4.0: a digest for each source port.
   std::array<uint64_t, kLaneCount> lane_digests = {};
-  /// Only in receipt messages: the lane's digest before the first receipt.
+  /// Only in that release's receipt messages: the lane's digest before the first receipt.
   uint64_t receipt_digest = 0;
-  /// Only in a receipt reply: how long the responder has run, and hashes of large frames in arrival
-  /// order.
+  /// Only in a receipt reply: how long the responder has run. That release also gets the hashes of
+  /// large frames, in arrival order.
   int64_t uptime_ns = 0;
   std::vector<uint64_t> receipts = {};
   /// Those of the message's sender.
   CapabilitySet capabilities = 0;
-  /// At most kMaxPayloadSize bytes, defined by the type. A receipt reply has no room for any.
+  /// At most kMaxPayloadSize bytes, defined by the type. `receipts` leave no room for any.
   std::vector<uint8_t> payload = {};
 };
 

@@ -51,8 +51,8 @@ std::string describe_fences(const wire::ControlMessage& message) {
     text += status.fenced_paths() != 0 ? fmt::format(" fenced {:x}", status.fenced_paths()) : "";
     text += status.has_earlier_mapping() ? " earlier-mapping" : "";
     for (const paths::LastFrame& frame : status.last_frames()) {
-      text += fmt::format(" [{} idle {} us, fingerprint {:x}]", frame.path(), frame.idle_us(),
-                          frame.fingerprint());
+      text += fmt::format(" [{} idle {} us, count {:x}, last {:x}]", frame.path(), frame.idle_us(),
+                          frame.count(), frame.header_hash() | frame.fingerprint());
     }
   }
   return text;

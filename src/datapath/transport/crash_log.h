@@ -8,7 +8,6 @@
 
 #include "datapath/vm_key.h"
 #include "protocol/leases/inbound_peer.h"
-#include "wire/frame_digest.h"
 
 namespace overlay::datapath {
 
@@ -35,6 +34,9 @@ class EntryRing {
     return entries;
   }
 
+  /// In no order, and with entries that were never written.
+  std::span<Entry> get_slots() { return entries_; }
+
   std::vector<Entry> take_entries() {
     std::vector<Entry> entries = list_entries();
     appended_count_ = 0;
@@ -49,10 +51,10 @@ class EntryRing {
 /// These entries change with every frame, which is too often for the runtime record. They are in
 /// shared memory instead, which is initially zero. A reader validates them.
 struct CrashLog {
-  /// Part of the file's name. Increment it with any change to the layout or the hashes.
+  /// Part of the file's name. Increment it with any change other than a new last member.
   static constexpr int kVersion = 3;
 
-  /// As in HeaderRecord.
+  /// What a late too-big signal needs to know about a frame.
   struct LargeFrame {
     /// protocol::kDistantPast once the frame is confirmed or signalled.
     protocol::Time sent_at;
@@ -60,13 +62,31 @@ struct CrashLog {
     uint32_t vni;
     uint16_t outer_size;
     uint16_t frame_size;
+    /// Outer and tunnel header bytes in the smallest form that this frame may take.
     uint16_t min_overhead;
     uint16_t path;
-    std::array<uint8_t, wire::kDigestedSize> headers;
+    std::array<uint8_t, wire::kRecordedHeadersSize> headers;
+    /// See TooBigSignal.
     wire::MacAddress trailer;
   };
 
   struct Receipt {
+    protocol::Time received_at;
+    wire::Ipv4Address peer;
+    /// The source port less wire::kFirstLanePort.
+    uint32_t port_offset;
+    protocol::Receipt receipt;
+  };
+
+  struct LastHeaders {
+    wire::Ipv4Address peer;
+    uint16_t worker;
+    uint16_t path;
+    protocol::HeaderSlot slot;
+  };
+
+  /// The receipt of a frame from release 0.4.0.
+  struct LargeFrameHash {
     protocol::Time received_at;
     uint64_t hash;
     wire::Ipv4Address peer;
@@ -91,13 +111,25 @@ struct CrashLog {
     uint64_t flow_hash;
   };
 
+  /// Keeps the next process from judging the frame of `sent_at` again. `entry` may be null.
+  static void clear_entry(LargeFrame* entry, protocol::Time sent_at) {
+    if (entry != nullptr && entry->sent_at == sent_at) {
+      entry->sent_at = protocol::kDistantPast;
+    }
+  }
+
   EntryRing<LargeFrame, 1024> large_frames;
-  EntryRing<Receipt, 4096> receipts;
+  EntryRing<LargeFrameHash, 4096> large_frame_hashes;
   EntryRing<Retransmission, 8192> retransmissions;
   EntryRing<FirstFragment, 1024> first_fragments;
   /// They are valid while the worker has a protocol::RecordKind::kInboundSnapshots entry.
   uint64_t snapshot_count;
   std::array<protocol::InboundSnapshot, 1024> snapshots;
+  // The file of release 0.4.0 ends here.
+  EntryRing<Receipt, 4096> receipts;
+  /// Each is valid with the snapshot of its worker.
+  uint64_t last_headers_count;
+  std::array<LastHeaders, 2048> last_headers;
 };
 
 }  // namespace overlay::datapath

@@ -5,6 +5,7 @@ namespace {
 
 /// Requests beyond this are ignored, and their senders repeat them.
 constexpr size_t kMaxRequestCount = 8192;
+constexpr protocol::Duration kRevocationCheckInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -54,30 +55,83 @@ void FenceHandler::on_message(Peer& peer, const InboundPacket& packet,
       }
     }
   }
-  if (requests_.size() < kMaxRequestCount) {
+  if (requests_.size() + revoking_requests_.size() < kMaxRequestCount) {
     requests_.push_back({packet.source, message, uplink_.mark_backlog()});
   }
 }
 
+protocol::Time FenceHandler::get_deadline() const {
+  return !requests_.empty() && !uplink_.is_waiting_for_workers(requests_.front().backlog_token)
+             ? context_.now
+             : revocation_check_at_;
+}
+
+void FenceHandler::visit_offloaded_paths(Peer& peer, const wire::ControlMessage& request,
+                                         const std::function<void(OffloadedPaths&)>& visit) {
+  for (uint8_t worker = 0; worker < wire::kMaxWorkerCount && context_.receive_offload != nullptr;
+       ++worker) {
+    if (request.type == protocol::kMappingFenceRequest ? is_receiver_of(peer.get_address(), worker)
+                                                       : worker == request.worker) {
+      OffloadedPaths paths(context_.receive_offload, peer.get_inbound(), worker, context_.now);
+      visit(paths);
+    }
+  }
+}
+
+bool FenceHandler::withhold_paths(Peer& peer, const wire::ControlMessage& request) {
+  bool is_complete = true;
+  visit_offloaded_paths(peer, request, [&](OffloadedPaths& paths) {
+    is_complete &=
+        paths.withhold_paths(request.type == protocol::kMappingFenceRequest
+                                 ? protocol::kAllPaths
+                                 : protocol::parse_payload<paths::FenceRequest>(request).paths());
+  });
+  return is_complete;
+}
+
 void FenceHandler::answer_requests() {
+  if (requests_.empty() && context_.now < revocation_check_at_) {
+    return;
+  }
   for (; !requests_.empty() && uplink_.is_backlog_read(requests_.front().backlog_token);
        requests_.pop_front()) {
-    const auto& [source, request, token] = requests_.front();
-    Peer* peer = tables_.find_peer(source);
-    if (peer == nullptr) {
-      continue;
+    revoking_requests_.push_back(std::move(requests_.front()));
+  }
+  std::deque<Request> answered_requests;
+  for (Request& request : std::exchange(revoking_requests_, {})) {
+    Peer* peer = tables_.find_peer(request.source);
+    if (peer != nullptr && withhold_paths(*peer, request.message)) {
+      answer_request(*peer, request.message);
+      answered_requests.push_back(std::move(request));
+    } else if (peer != nullptr) {
+      revoking_requests_.push_back(std::move(request));
     }
-    // The sender may lack copies of frames that have already arrived.
-    if (request.type == protocol::kMappingFenceRequest) {
-      repair_receiver_.abandon_gaps(source);
-      fenced_frames_.on_fence_request(*peer, request);
-      fence_earlier_mappings(*peer, request);
-    } else {
-      const protocol::PathSet active_paths = repair_receiver_.abandon_silent_gaps(
-          *peer, request.worker, protocol::parse_payload<paths::FenceRequest>(request));
-      fenced_frames_.on_fence_request(*peer, request);
-      fence_paths(*peer, request, active_paths);
+  }
+  for (const Request& request : answered_requests) {
+    // A new grant would begin the wait of another request again.
+    if (std::ranges::none_of(revoking_requests_, [&](const Request& other) {
+          return other.source == request.source && other.message.worker == request.message.worker;
+        })) {
+      visit_offloaded_paths(*tables_.find_peer(request.source), request.message,
+                            [&](OffloadedPaths& paths) { paths.release_paths(responder_); });
     }
+  }
+  revocation_check_at_ =
+      revoking_requests_.empty() ? protocol::kNever : context_.now + kRevocationCheckInterval;
+}
+
+void FenceHandler::answer_request(Peer& peer, const wire::ControlMessage& request) {
+  visit_offloaded_paths(peer, request, &OffloadedPaths::collect_deliveries);
+  // The sender may lack copies of frames that have already arrived.
+  if (request.type == protocol::kMappingFenceRequest) {
+    repair_receiver_.abandon_gaps(peer.get_address());
+    fenced_frames_.on_fence_request(peer, request);
+    fence_earlier_mappings(peer, request);
+  } else {
+    const protocol::PathSet active_paths = repair_receiver_.abandon_silent_gaps(
+        peer, request.worker, protocol::parse_payload<paths::FenceRequest>(request));
+    fenced_frames_.on_fence_request(peer, request);
+    fence_paths(peer, request, active_paths);
   }
 }
 
@@ -97,7 +151,7 @@ void FenceHandler::fence_paths(Peer& peer, wire::ControlMessage request,
     protocol::PathSet kernel_paths = protocol::get_format_paths(wire::kOldFormat);
     if (!may_kernel_receive) {
       kernel_paths &=
-          ~peer.get_inbound().get_worker(request.worker, now).paths.get_fingerprinted_paths();
+          ~peer.get_inbound().get_worker(request.worker, now).paths.get_identified_paths();
     }
     refused_paths |= kernel_paths & ~payload.expired_paths();
   }

@@ -5,6 +5,7 @@
 #include "datapath/message_handler.h"
 #include "datapath/tables.h"
 #include "datapath/transport/fenced_frames.h"
+#include "datapath/transport/offloaded_paths.h"
 #include "datapath/transport/repair_receiver.h"
 
 namespace overlay::datapath {
@@ -19,9 +20,8 @@ class FenceHandler final : public MessageHandler {
 
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
-  bool has_due_request() const {
-    return !requests_.empty() && !uplink_.is_waiting_for_workers(requests_.front().backlog_token);
-  }
+  /// When answer_requests() has work.
+  protocol::Time get_deadline() const;
   /// Call once every packet that the uplink has returned has been processed.
   void answer_requests();
 
@@ -34,6 +34,12 @@ class FenceHandler final : public MessageHandler {
 
   /// True if this worker receives the packets of `worker` on the host `source`.
   bool is_receiver_of(wire::Ipv4Address source, uint32_t worker) const;
+  /// Takes the paths of `request` from the classifier. Returns true once its counts are final.
+  bool withhold_paths(Peer& peer, const wire::ControlMessage& request);
+  /// Calls `visit` for each worker of `peer` that `request` is about.
+  void visit_offloaded_paths(Peer& peer, const wire::ControlMessage& request,
+                             const std::function<void(OffloadedPaths&)>& visit);
+  void answer_request(Peer& peer, const wire::ControlMessage& request);
   void fence_paths(Peer& peer, wire::ControlMessage request, protocol::PathSet refused_paths);
   void fence_earlier_mappings(Peer& peer, const wire::ControlMessage& request);
 
@@ -46,6 +52,9 @@ class FenceHandler final : public MessageHandler {
   RepairReceiver& repair_receiver_;
   EngineObserver& observer_;
   std::deque<Request> requests_;
+  /// Their backlog is read, and they wait for the classifier.
+  std::deque<Request> revoking_requests_;
+  protocol::Time revocation_check_at_ = protocol::kNever;
 };
 
 }  // namespace overlay::datapath

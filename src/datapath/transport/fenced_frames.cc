@@ -188,7 +188,7 @@ void FencedFrames::follow_tables() {
     Peer* peer = tables_.find_peer(sender.first);
     for (state::FencedPacket& packet : take_packets(sender)) {
       if (peer == nullptr ||
-          context_.sent_frames.is_forgotten(packet.vni(), protocol::read_time(packet.held_at()))) {
+          context_.sent_packets.is_forgotten(packet.vni(), protocol::read_time(packet.held_at()))) {
         ++context_.counters[kDropUnknownSource];
       } else {
         hold_packet(std::move(packet));

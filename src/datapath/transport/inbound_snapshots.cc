@@ -26,9 +26,34 @@ std::span<InboundSnapshot> get_snapshots(CrashLog& log) {
   return std::span(log.snapshots).first(std::min(log.snapshot_count, log.snapshots.size()));
 }
 
-uint32_t select_worker(const InboundSnapshot& snapshot, uint32_t worker_count) {
+std::span<CrashLog::LastHeaders> get_last_headers(CrashLog& log) {
+  return std::span(log.last_headers)
+      .first(std::min(log.last_headers_count, log.last_headers.size()));
+}
+
+/// `entry` is a snapshot or a CrashLog::LastHeaders.
+uint32_t select_worker(const auto& entry, uint32_t worker_count) {
   return wire::select_receive_worker(
-      snapshot.peer, wire::kFirstLanePort + snapshot.worker * wire::kLaneCount, worker_count);
+      entry.peer, wire::kFirstLanePort + entry.worker * wire::kLaneCount, worker_count);
+}
+
+/// Appends each of `receipts` to the log of the worker that receives its path.
+template <typename Entry, size_t kSize>
+void distribute_receipts(std::vector<Entry> receipts, EntryRing<Entry, kSize> CrashLog::*ring,
+                         uint32_t worker_count,
+                         const std::function<std::shared_ptr<CrashLog>(uint32_t)>& get_log) {
+  // A full log keeps its newest receipts.
+  std::ranges::stable_sort(receipts, {}, &Entry::received_at);
+  for (uint32_t index = 0; index < worker_count && !receipts.empty(); ++index) {
+    const std::shared_ptr<CrashLog> log = get_log(index);
+    for (const Entry& receipt : receipts) {
+      if (log != nullptr &&
+          wire::select_receive_worker(receipt.peer, wire::kFirstLanePort + receipt.port_offset,
+                                      worker_count) == index) {
+        ((*log).*ring).append(receipt);
+      }
+    }
+  }
 }
 
 void restore_snapshot(Context& context, const InboundSnapshot& snapshot,
@@ -36,13 +61,16 @@ void restore_snapshot(Context& context, const InboundSnapshot& snapshot,
   // The kernel may have delivered old-format frames since. Their paths begin anew, with a new seed.
   const bool is_complete = !context.config.shares_kernel_port;
   if (is_complete) {
-    worker.paths.set_digest_seed(snapshot.digest_seed);
+    worker.paths.set_count_seed(snapshot.count_seed);
   }
   worker.answered_incarnation = snapshot.answered_incarnation;
   protocol::visit_paths(
       is_complete ? protocol::kAllPaths : protocol::get_format_paths(wire::kNewFormat),
       [&](PathId path) {
-        if (is_complete || snapshot.last_frames[path].fingerprint > wire::kNoFrameFingerprint) {
+        const protocol::HeaderSlot* slot = worker.paths.get_headers().find_slot(path);
+        if (is_complete || snapshot.last_frames[path].fingerprint > wire::kNoFrameFingerprint ||
+            (slot != nullptr && slot->frame_size != 0 &&
+             slot->count == snapshot.last_frames[path].count)) {
           worker.paths.set_last_frame(path, snapshot.last_frames[path]);
         }
       });
@@ -72,7 +100,7 @@ void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_ind
     return;
   }
   if (!are_snapshots_valid(context)) {
-    log->snapshot_count = 0;
+    log->snapshot_count = log->last_headers_count = 0;
     record.put_entry(get_record_key(context), protocol::encode_number(context.config.worker_count));
   }
   const std::span<InboundSnapshot> snapshots = get_snapshots(*log);
@@ -90,7 +118,7 @@ void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_ind
   snapshot.peer = 0;
   std::atomic_signal_fence(std::memory_order_seq_cst);
   snapshot.worker = worker_index;
-  snapshot.digest_seed = worker.paths.get_digest_seed();
+  snapshot.count_seed = worker.paths.get_count_seed();
   snapshot.answered_incarnation = worker.answered_incarnation;
   const protocol::InboundStream stream = worker.streams.get_all().empty()
                                              ? protocol::InboundStream{}
@@ -106,10 +134,41 @@ void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_ind
   worker.snapshot = &snapshot;
 }
 
+void attach_path(Context& context, wire::Ipv4Address peer, uint8_t worker_index,
+                 protocol::InboundWorker& worker, PathId path) {
+  worker.attached_paths |= protocol::to_path_set(path);
+  if (!worker.snapshot) {
+    write_snapshot(context, peer, worker_index, worker);
+  }
+  if (worker.snapshot == nullptr) {
+    return;
+  }
+  CrashLog& log = *context.config.crash_log;
+  const std::span<CrashLog::LastHeaders> entries = get_last_headers(log);
+  const size_t index = std::ranges::find_if(entries,
+                                            [&](const CrashLog::LastHeaders& entry) {
+                                              return entry.peer == peer && entry.path == path &&
+                                                     entry.worker == worker_index;
+                                            }) -
+                       entries.begin();
+  if (index == log.last_headers.size() || worker.paths.is_offloaded()) {
+    return;
+  }
+  protocol::LastHeaders& headers = worker.paths.get_headers();
+  const protocol::HeaderSlot* slot = headers.find_slot(path);
+  log.last_headers[index] = {peer, worker_index, path,
+                             slot != nullptr ? *slot : protocol::HeaderSlot{}};
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  log.last_headers_count = std::max(entries.size(), index + 1);
+  headers.set_slot(path, &log.last_headers[index].slot);
+}
+
 void move_snapshots(protocol::RuntimeRecord& record, uint32_t worker_count,
                     const std::function<std::shared_ptr<CrashLog>(uint32_t)>& get_log) {
   std::map<uint32_t, std::vector<InboundSnapshot>> snapshots_by_worker;
+  std::map<uint32_t, std::vector<CrashLog::LastHeaders>> headers_by_worker;
   std::vector<CrashLog::Receipt> receipts;
+  std::vector<CrashLog::LargeFrameHash> large_frame_hashes;
   for (uint32_t index = 0; index < wire::kMaxWorkerCount; ++index) {
     const protocol::RecordKey key = {RecordKind::kInboundSnapshots, index};
     const uint64_t old_count = protocol::decode_number(record.find_entry(key)).value_or(0);
@@ -123,28 +182,29 @@ void move_snapshots(protocol::RuntimeRecord& record, uint32_t worker_count,
       continue;
     }
     std::ranges::copy(log->receipts.take_entries(), std::back_inserter(receipts));
+    std::ranges::copy(log->large_frame_hashes.take_entries(),
+                      std::back_inserter(large_frame_hashes));
+    for (const CrashLog::LastHeaders& entry : get_last_headers(*log)) {
+      if (entry.worker < wire::kMaxWorkerCount && select_worker(entry, old_count) == index) {
+        headers_by_worker[select_worker(entry, worker_count)].push_back(entry);
+      }
+    }
     for (const InboundSnapshot& snapshot : get_snapshots(*log)) {
       if (snapshot.worker < wire::kMaxWorkerCount && select_worker(snapshot, old_count) == index) {
         snapshots_by_worker[select_worker(snapshot, worker_count)].push_back(snapshot);
       }
     }
   }
-  // A full log keeps its newest receipts.
-  std::ranges::stable_sort(receipts, {}, &CrashLog::Receipt::received_at);
-  for (uint32_t index = 0; index < worker_count && !receipts.empty(); ++index) {
-    const std::shared_ptr<CrashLog> log = get_log(index);
-    for (const CrashLog::Receipt& receipt : receipts) {
-      if (log != nullptr &&
-          wire::select_receive_worker(receipt.peer, wire::kFirstLanePort + receipt.port_offset,
-                                      worker_count) == index) {
-        log->receipts.append(receipt);
-      }
-    }
-  }
+  distribute_receipts(std::move(receipts), &CrashLog::receipts, worker_count, get_log);
+  distribute_receipts(std::move(large_frame_hashes), &CrashLog::large_frame_hashes, worker_count,
+                      get_log);
   for (const auto& [index, snapshots] : snapshots_by_worker) {
     if (const std::shared_ptr<CrashLog> log = get_log(index)) {
       log->snapshot_count = std::min(snapshots.size(), log->snapshots.size());
       std::copy_n(snapshots.begin(), log->snapshot_count, log->snapshots.begin());
+      const std::vector<CrashLog::LastHeaders>& headers = headers_by_worker[index];
+      log->last_headers_count = std::min(headers.size(), log->last_headers.size());
+      std::copy_n(headers.begin(), log->last_headers_count, log->last_headers.begin());
       record.put_entry({RecordKind::kInboundSnapshots, index},
                        protocol::encode_number(worker_count));
     }
@@ -160,6 +220,16 @@ void restore_snapshots(Context& context, Tables& tables) {
   if (log == nullptr || context.is_unmanaged || !are_snapshots_valid(context)) {
     record.erase_entry(get_record_key(context));
     return;
+  }
+  for (CrashLog::LastHeaders& entry : get_last_headers(*log)) {
+    Peer* peer = tables.find_peer(entry.peer);
+    if (peer != nullptr && entry.worker < wire::kMaxWorkerCount &&
+        entry.path < protocol::kPathCount) {
+      peer->get_inbound()
+          .get_worker(entry.worker, context.now)
+          .paths.get_headers()
+          .set_slot(entry.path, &entry.slot);
+    }
   }
   for (const InboundSnapshot& snapshot : get_snapshots(*log)) {
     Peer* peer = tables.find_peer(snapshot.peer);

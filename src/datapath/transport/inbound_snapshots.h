@@ -15,6 +15,11 @@ class Tables;
 void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_index,
                     protocol::InboundWorker& worker);
 
+/// Call before the first frame of `path` is recorded. It moves the path's header slot to the crash
+/// log, unless that is full or a classifier may deliver later frames.
+void attach_path(Context& context, wire::Ipv4Address peer, uint8_t worker_index,
+                 protocol::InboundWorker& worker, protocol::PathId path);
+
 /// Moves the snapshots and receipts of a process with another worker count to the logs of the
 /// workers that receive their paths now. `get_log` takes a worker's index, and may return null.
 /// Call before restore_snapshots().

@@ -8,12 +8,12 @@
 #include <array>
 
 #include "protocol/transport/path_id.h"
-#include "wire/bytes.h"
+#include "wire/frame_sample.h"
 
 namespace overlay::datapath {
 
 /// A classifier records this many bytes of a packet, from the inner Ethernet header on.
-inline constexpr size_t kRecordedHeadersSize = 128;
+using wire::kRecordedHeadersSize;
 
 /// The terms on which a classifier may send a lane's frames.
 struct LaneGrant {

@@ -8,8 +8,6 @@ using protocol::LaneSet;
 using protocol::visit_lanes;
 using wire::get_sequence_distance;
 
-OffloadedLanes::~OffloadedLanes() { revoke_lanes(granted_lanes_); }
-
 void OffloadedLanes::grant_lane(uint8_t lane, const LaneGrant& grant, protocol::Time now) {
   LaneState& state = lanes_[lane];
   if (protocol::has_lane(granted_lanes_, lane) && state.grant == grant) {

@@ -8,16 +8,14 @@
 
 namespace overlay::datapath {
 
-/// The lanes toward one peer that a classifier may send on, and the frames that it has sent.
+/// The lanes toward one peer that a classifier may send on, and the frames that it has sent. The
+/// grants outlast this object, so that frames pass during a restart.
 class OffloadedLanes {
  public:
   /// Takes a lane and a count of frames without a record.
   using GapHandler = std::function<void(uint8_t, uint32_t)>;
 
   OffloadedLanes(SendOffload& offload, wire::Ipv4Address peer) : offload_(offload), peer_(peer) {}
-  OffloadedLanes(const OffloadedLanes&) = delete;
-  OffloadedLanes& operator=(const OffloadedLanes&) = delete;
-  ~OffloadedLanes();
 
   protocol::LaneSet get_granted_lanes() const { return granted_lanes_; }
   /// The lane's present or last grant.

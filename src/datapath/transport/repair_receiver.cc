@@ -336,7 +336,7 @@ protocol::PathSet RepairReceiver::abandon_silent_gaps(Peer& peer, uint8_t worker
       active_paths |= protocol::to_path_set(key.get_path());
     } else if (!protocol::has_path(fence.repeatable_paths(), key.get_path()) ||
                // Without the path's last frame, the sender cannot tell which ones to repeat.
-               !protocol::has_path(get_worker(peer, key).paths.get_fingerprinted_paths(),
+               !protocol::has_path(get_worker(peer, key).paths.get_identified_paths(),
                                    key.get_path()) ||
                fence.stream_id() != open.gap.get_stream_id() || open.gap.has_overtaken_packets()) {
       open.gap.skip_all();
@@ -373,7 +373,7 @@ void RepairReceiver::deliver_packets(const PathKey& key, std::span<const Gap::Pa
     batch.clear();
   };
   for (const Gap::Packet& packet : packets) {
-    if (packet.payload.empty() || context_.sent_frames.is_forgotten(packet.vni, packet.held_at)) {
+    if (packet.payload.empty() || context_.sent_packets.is_forgotten(packet.vni, packet.held_at)) {
       context_.counters[kDropUnknownDestination] += packet.is_frame() ? 1 : 0;
       continue;
     }
@@ -457,9 +457,9 @@ void RepairReceiver::transmit_request(Peer& peer, const PathKey& key, const Open
   const protocol::InboundWorker& worker = get_worker(peer, key);
   request.set_path(key.get_path());
   request.set_gap_id(protocol::write_time(open.opened_at));
-  request.set_digest_seed(worker.paths.get_digest_seed());
+  request.set_count_seed(worker.paths.get_count_seed());
   if (request.stream_id() == kNoStreamId) {
-    request.set_digest(worker.paths.get_last_frame(key.get_path()).digest);
+    request.set_digest(worker.paths.get_last_frame(key.get_path()).count);
     request.set_first_number(ReservedBitNumbers::wrap_number(request.first_number()));
   }
   wire::ControlMessage message = {.type = protocol::kRetransmissionRequest,

@@ -3,11 +3,11 @@
 #include <functional>
 #include <map>
 
+#include "datapath/compat/reserved_bit_numbers.h"
 #include "datapath/message_handler.h"
 #include "datapath/tables.h"
 #include "datapath/transport/crash_log.h"
 #include "datapath/transport/gap.h"
-#include "datapath/transport/reserved_bit_numbers.h"
 
 namespace overlay::datapath {
 

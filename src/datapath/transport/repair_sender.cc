@@ -47,7 +47,7 @@ RepairSender::RepairSender(const Environment& environment, uint32_t receiver_see
 
 RepairSender::~RepairSender() {
   for (PathState& state : states_) {
-    context_.sent_frames.free_frames(state.copies, nullptr);
+    context_.sent_packets.free_packets(state.copies, nullptr);
   }
 }
 
@@ -61,21 +61,32 @@ void RepairSender::on_frame_sent(PathId path,
   }
   wire::store_sequence_number(header, {stream_id_, state.next_number++});
   const size_t outer_size = wire::kOuterHeaderSize + header.size() + frame.bytes.size();
-  context_.sent_frames.add_frame(state.copies, encapsulation, frame, /*lane=*/0, outer_size,
-                                 context_.now);
+  add_copy(state, encapsulation, frame, outer_size, context_.now);
   budget_.on_frame_sent(outer_size, context_.now);
 }
 
+void RepairSender::add_copy(PathState& state,
+                            const std::shared_ptr<const Encapsulation>& encapsulation,
+                            const ValidatedFrame& frame, size_t outer_size, Time sent_at) {
+  context_.sent_packets.add_packet(state.copies,
+                                   {.encapsulation = encapsulation,
+                                    .sent_at = sent_at,
+                                    .frame_size = static_cast<uint32_t>(frame.bytes.size()),
+                                    .outer_size = static_cast<uint16_t>(outer_size)},
+                                   frame);
+  context_.sent_packets.enforce_capacity();
+}
+
 void RepairSender::free_copies(PathState& state, uint32_t end_number) {
-  const SentFrame* end = state.copies.head;
+  const SentPacket* end = state.copies.head;
   for (int32_t count = get_sequence_distance(state.get_first_copied(), end_number);
        count > 0 && end != nullptr; --count) {
     end = end->next;
   }
-  context_.sent_frames.free_frames(state.copies, end);
+  context_.sent_packets.free_packets(state.copies, end);
 }
 
-bool RepairSender::on_tail_lost(PathId path, const SentFrame& copy) {
+bool RepairSender::on_tail_lost(PathId path, const SentPacket& copy) {
   if (!wire::has_sequence_option(protocol::get_format(path))) {
     return true;
   }
@@ -88,7 +99,7 @@ bool RepairSender::on_tail_lost(PathId path, const SentFrame& copy) {
 
 void RepairSender::on_lease_reply(const paths::Status& status, Time request_time) {
   budget_.on_round_trip(context_.now - request_time, context_.now);
-  if (std::exchange(receiver_seed_, status.digest_seed()) != status.digest_seed()) {
+  if (std::exchange(receiver_seed_, status.count_seed()) != status.count_seed()) {
     for (PathState& state : states_) {
       state.boundary = {state.first_unrepeated, state.next_number};
       state.is_acknowledged = false;
@@ -119,7 +130,7 @@ void RepairSender::on_lease_reply(const paths::Status& status, Time request_time
 
 RepairSender::Boundary RepairSender::get_boundary(const paths::Retransmission& request) const {
   const PathState& state = get_state(request.path());
-  return request.digest_seed() == receiver_seed_ && !state.is_acknowledged
+  return request.count_seed() == receiver_seed_ && !state.is_acknowledged
              ? state.boundary
              : Boundary{state.first_unrepeated, state.next_number};
 }
@@ -153,7 +164,7 @@ std::deque<RepairSender::Repair> RepairSender::list_repairs(paths::Retransmissio
           : number;
   request.set_end_number(get_later_number(request.end_number() - unsent_count, first_repairable));
   std::deque<Repair> repairs;
-  const SentFrame* copy = state.copies.head;
+  const SentPacket* copy = state.copies.head;
   for (const uint32_t offset : request.offsets()) {
     const uint32_t requested_number = request.first_number() + offset;
     for (; copy != nullptr && get_sequence_distance(number, requested_number) > 0; ++number) {
@@ -214,7 +225,7 @@ bool RepairSender::is_repairable(PathId path, const Repair& repair) const {
          get_sequence_distance(get_state(path).get_first_copied(), repair.number) >= 0 &&
          repair.sent_at >
              environment_.lanes.get_path(path).get_drained_until(environment_.session) &&
-         !context_.sent_frames.is_forgotten(vni, repair.sent_at);
+         !context_.sent_packets.is_forgotten(vni, repair.sent_at);
 }
 
 void RepairSender::send_repair(PathId path, const Repair& repair) {
@@ -250,7 +261,6 @@ std::optional<Time> RepairSender::continue_answer(Answer& answer) {
   const PathId path = answer.end.path();
   protocol::PeerSession& session = environment_.session;
   std::optional<Time> resume_time;
-  absl::flat_hash_set<uint64_t> large_frame_hashes;
   for (; !answer.repairs.empty(); answer.repairs.pop_front()) {
     const Repair& repair = answer.repairs.front();
     if (!is_repairable(path, repair)) {
@@ -271,12 +281,11 @@ std::optional<Time> RepairSender::continue_answer(Answer& answer) {
     if (context_.is_uplink_stalled) {
       break;
     }
-    if (repair.outer_size > protocol::kBasePathMtu) {
-      large_frame_hashes.insert(wire::hash_large_frame(repair.bytes.data(), repair.outer_size));
+    if (repair.outer_size > protocol::kMinPathMtu) {
+      environment_.size_losses.on_repair_sent(repair.bytes, context_.now);
     }
     send_repair(path, repair);
   }
-  environment_.large_frames.on_retransmission(path, large_frame_hashes);
   return resume_time;
 }
 
@@ -315,7 +324,7 @@ void RepairSender::send_end_message(Transmitter& transmitter, wire::Ipv4Address 
 void RepairSender::save(state::RepairSender& saved, HeldFrameCodec& codec) const {
   saved.set_stream_id(stream_id_);
   saved.set_receiver_seed(receiver_seed_);
-  const bool saves_copies = context_.sent_frames.get_used_bytes() <= kMaxSavedBytes;
+  const bool saves_copies = context_.sent_packets.get_used_bytes() <= kMaxSavedBytes;
   for (const PathState& state : states_) {
     state::RepairPath& saved_path = *saved.add_paths();
     saved_path.set_next_number(state.next_number);
@@ -325,7 +334,7 @@ void RepairSender::save(state::RepairSender& saved, HeldFrameCodec& codec) const
     saved_path.set_is_acknowledged(state.is_acknowledged);
     saved_path.set_unnumbered_sent_at(protocol::write_time(state.unnumbered_sent_at));
     saved_path.set_overtaken_until(protocol::write_time(state.overtaken_until));
-    for (const SentFrame* copy = state.copies.head; copy != nullptr && saves_copies;
+    for (const SentPacket* copy = state.copies.head; copy != nullptr && saves_copies;
          copy = copy->next) {
       state::SentFrame& saved_copy = *saved_path.add_frames();
       saved_copy.set_outer_size(copy->outer_size);
@@ -352,9 +361,8 @@ void RepairSender::restore(const state::RepairSender& saved, const HeldFrameCode
     for (const state::SentFrame& saved_copy : saved_path.frames()) {
       const auto [frame, encapsulation] = codec.read_frame(saved_copy.frame());
       protocol::check_state(encapsulation->has_loss_repair, "repair copy");
-      context_.sent_frames.add_frame(state.copies, encapsulation, frame, /*lane=*/0,
-                                     saved_copy.outer_size(),
-                                     protocol::read_time(saved_copy.frame().enqueued_at()));
+      add_copy(state, encapsulation, frame, saved_copy.outer_size(),
+               protocol::read_time(saved_copy.frame().enqueued_at()));
     }
   }
 }

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "datapath/transmitter.h"
-#include "datapath/transport/large_frames.h"
+#include "datapath/transport/size_losses.h"
 #include "protocol/transport/inbound_streams.h"
 #include "protocol/transport/repair_budget.h"
 
@@ -27,11 +27,11 @@ class RepairSender {
     const Tables& tables;
     protocol::PeerSession& session;
     const protocol::LaneTable& lanes;
-    LargeFrames& large_frames;
+    SizeLosses& size_losses;
     wire::Ipv4Address address;
   };
 
-  /// `receiver_seed` is the paths::Status::digest_seed of the last lease reply.
+  /// `receiver_seed` is the paths::Status::count_seed of the last lease reply.
   RepairSender(const Environment& environment, uint32_t receiver_seed);
   RepairSender(const RepairSender&) = delete;
   RepairSender& operator=(const RepairSender&) = delete;
@@ -46,7 +46,7 @@ class RepairSender {
                      wire::MutableBytes header, const ValidatedFrame& frame);
   /// A fence or a marker has shown that the tail of `path` from `copy` on is lost, and the receiver
   /// has passed its numbers. Returns false if a repair may have delivered `copy` all the same.
-  bool on_tail_lost(protocol::PathId path, const SentFrame& copy);
+  bool on_tail_lost(protocol::PathId path, const SentPacket& copy);
   void on_lease_reply(const paths::Status& status, protocol::Time request_time);
   /// Queues the answer, for send_repairs(). `request` is for this sender's stream.
   void on_request(paths::Retransmission request);
@@ -71,7 +71,7 @@ class RepairSender {
 
   struct PathState {
     /// The last of these has the number before `next_number`.
-    SentQueue copies;
+    SentRing copies;
     uint32_t next_number = 0;
     /// The number after the highest one that was sent twice.
     uint32_t first_unrepeated = 0;
@@ -89,7 +89,7 @@ class RepairSender {
     uint32_t answered_until = 0;
     protocol::Time answer_expires_at = protocol::kDistantPast;
 
-    uint32_t get_first_copied() const { return next_number - copies.frame_count; }
+    uint32_t get_first_copied() const { return next_number - copies.packet_count; }
   };
 
   struct Repair {
@@ -110,6 +110,8 @@ class RepairSender {
   const PathState& get_state(protocol::PathId path) const {
     return states_[protocol::get_port_index(path)];
   }
+  void add_copy(PathState& state, const std::shared_ptr<const Encapsulation>& encapsulation,
+                const ValidatedFrame& frame, size_t outer_size, protocol::Time sent_at);
   void free_copies(PathState& state, uint32_t end_number);
   /// For a request from a receiver without a position.
   Boundary get_boundary(const paths::Retransmission& request) const;
@@ -125,7 +127,7 @@ class RepairSender {
   Environment environment_;
   Context& context_;
   uint32_t stream_id_;
-  /// paths::Status::digest_seed, which changes when the receiver loses its position.
+  /// paths::Status::count_seed, which changes when the receiver loses its position.
   uint32_t receiver_seed_;
   protocol::RepairBudget budget_;
   std::array<PathState, wire::kLaneCount> states_;

@@ -17,6 +17,13 @@ bool InboundWorker::needs_reply_sweep(const wire::ControlMessage& request, Time 
   return true;
 }
 
+void InboundWorker::invalidate_receipts(Time now) {
+  receipts.mark_incomplete(now);
+  if (paths.needs_hashes()) {
+    large_frame_hashes.invalidate(now);
+  }
+}
+
 void InboundPeer::add_workers(size_t count, Time now) {
   while (workers_.size() < count) {
     workers_.push_back({InboundPaths(*record_, address_, workers_.size(), now)});
@@ -50,7 +57,7 @@ void InboundPeer::expire_fences(uint8_t worker, Time read_until) {
 void InboundPeer::on_kernel_frames(Time now) {
   for (InboundWorker& worker : workers_) {
     visit_paths(get_format_paths(wire::kOldFormat),
-                [&](PathId path) { worker.paths.on_frame(path, {}, now); });
+                [&](PathId path) { worker.paths.on_unknown_frames(path, now); });
   }
 }
 
@@ -73,7 +80,7 @@ bool InboundPeer::has_recent_request(Time now) const {
 
 void InboundPeer::invalidate_receipts(Time now) {
   for (InboundWorker& worker : workers_) {
-    worker.receipts.invalidate(now);
+    worker.invalidate_receipts(now);
   }
 }
 
@@ -82,6 +89,7 @@ void InboundPeer::save(state::Peer& saved) const {
   for (const InboundWorker& worker : workers_) {
     state::Inbound& inbound = *saved.add_inbound();
     worker.receipts.save(inbound);
+    worker.large_frame_hashes.save(inbound);
     worker.paths.save(inbound);
     for (const InboundStream& stream : worker.streams.get_all()) {
       write_stream(stream, *inbound.add_streams());
@@ -100,7 +108,9 @@ void InboundPeer::restore(const state::Peer& saved, Time now) {
   workers_.clear();
   for (const state::Inbound& inbound : saved.inbound()) {
     InboundWorker& worker = get_worker(workers_.size(), now);
-    worker.receipts.restore(inbound);
+    worker.receipts.restore(inbound, now);
+    worker.receipts.mark_incomplete(inbound.is_offloaded() ? now : kDistantPast);
+    worker.large_frame_hashes.restore(inbound);
     worker.paths.restore(inbound, now);
     for (const state::InboundStream& position : inbound.streams()) {
       check_state(position.next_numbers_size() == wire::kLaneCount, "stream position");

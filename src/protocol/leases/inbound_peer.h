@@ -2,9 +2,10 @@
 
 #include <vector>
 
-#include "protocol/transport/acknowledgement_log.h"
+#include "protocol/compat/acknowledgement_log.h"
 #include "protocol/transport/inbound_paths.h"
 #include "protocol/transport/inbound_streams.h"
+#include "protocol/transport/receipt_log.h"
 
 namespace overlay::protocol {
 
@@ -12,7 +13,7 @@ namespace overlay::protocol {
 struct InboundSnapshot {
   wire::Ipv4Address peer;
   uint32_t worker;
-  uint32_t digest_seed;
+  uint32_t count_seed;
   /// The InboundStream of `next_numbers`, or 0. Release 0.4.0 leaves it 0.
   uint32_t stream_id;
   uint64_t answered_incarnation;
@@ -22,6 +23,17 @@ struct InboundSnapshot {
 };
 static_assert(sizeof(InboundSnapshot) == 600, "the layout is that of crash log version 3");
 
+/// A classifier's part in the paths of an InboundWorker.
+struct InboundOffload {
+  /// The classifier's counts, as far as InboundPaths includes them.
+  std::array<uint32_t, kPathCount> frame_counts = {};
+  /// Their last frame's headers changed while they were read.
+  PathSet incomplete_paths = 0;
+  PathSet granted_paths = 0;
+  /// A fence request for them waits.
+  PathSet withheld_paths = 0;
+};
+
 /// The receiver's view of one worker of a peer.
 struct InboundWorker {
   InboundPaths paths;
@@ -30,7 +42,13 @@ struct InboundWorker {
   std::optional<InboundSnapshot*> snapshot = std::nullopt;
   /// The process whose lease request was last answered, or 0.
   uint64_t answered_incarnation = 0;
-  AcknowledgementLog receipts = {};
+  /// The paths whose header slots are in the crash log, if they can be.
+  PathSet attached_paths = 0;
+  ReceiptLog receipts = {};
+  /// Takes the place of `receipts` while InboundPaths::needs_hashes().
+  compat::AcknowledgementLog large_frame_hashes = {};
+  /// Null unless the host has a classifier.
+  std::unique_ptr<InboundOffload> offload = nullptr;
   /// When a gap of the worker was last skipped because this host was overloaded.
   Time overloaded_at = kDistantPast;
   /// From its last lease request.
@@ -48,6 +66,8 @@ struct InboundWorker {
   /// Call for each lease request that is answered. Returns true if the earlier replies were lost,
   /// so that this one should leave from every source port.
   bool needs_reply_sweep(const wire::ControlMessage& request, Time now);
+  /// Frames may have been delivered without a receipt until `now`.
+  void invalidate_receipts(Time now);
 };
 
 /// The receiver's view of one peer.
@@ -88,6 +108,7 @@ class InboundPeer {
   /// True if a worker has recently sent a request, or was asked for one after a discarded frame.
   bool has_recent_request(Time now) const;
   bool has_received() const { return !workers_.empty(); }
+  size_t get_worker_count() const { return workers_.size(); }
   void invalidate_receipts(Time now);
 
   void save(state::Peer& saved) const;

@@ -69,7 +69,11 @@ void Responder::on_request(InboundPeer& peer, const ControlMessage& request, For
   InboundWorker& worker = peer.get_worker(request.worker, now);
   worker.last_request_time[via] = now;
   worker.reply_path = make_path_id(request.reply_format, request.reply_lane);
+  const bool needed_hashes = worker.paths.needs_hashes();
   worker.paths.on_request(request, now);
+  if (needed_hashes != worker.paths.needs_hashes() && worker.paths.get_used_paths() != 0) {
+    worker.invalidate_receipts(now);
+  }
 }
 
 bool Responder::is_exception_offered(const ControlMessage& request) const {
@@ -101,18 +105,20 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
   reply.max_tag_count = wire::kMaxTagCount;
   reply.cookie = make_cookie(now);
   InboundWorker& worker = peer.get_worker(request.worker, now);
-  AcknowledgementLog& receipts = worker.receipts;
-  reply.lane_digests = receipts.get_digests();
-  if (request.type == wire::MessageType::kReceiptRequest) {
-    reply.lane = request.payload.empty() ? request.lane : request.payload[0] % wire::kLaneCount;
-    receipts.fill_reply(reply);
-    reply.uptime_ns = (now - first_started_at_).count();
-  } else {
+  reply.lane_digests = worker.large_frame_hashes.get_digests();
+  reply.uptime_ns = (now - first_started_at_).count();
+  if (request.type != wire::MessageType::kReceiptRequest) {
     status.set_fenced_paths(worker.paths.get_fenced_paths());
     status.set_is_overloaded(now - overloaded_at_ < kOverloadDuration);
     set_payload(reply, status);
+  } else if (worker.paths.needs_hashes()) {
+    reply.lane = request.payload.empty() ? request.lane : request.payload[0] % wire::kLaneCount;
+    worker.large_frame_hashes.fill_reply(reply);
+  } else {
+    set_payload(reply, worker.receipts.read_page(parse_payload<paths::ReceiptQuery>(request), now));
   }
-  receipts.expire(now);
+  worker.receipts.expire_receipts(now);
+  worker.large_frame_hashes.expire(now);
   return reply;
 }
 

@@ -16,6 +16,9 @@ constexpr std::chrono::milliseconds kMaxReportedIdleTime(16383);
 /// UnleasedBarrier's timeout for a silent peer.
 constexpr Duration kDiscardReportTimeout = 2 * kFenceDuration - add_drift_margin(kLeaseDuration);
 
+/// The sender takes a count that is this far from its own for that of another seed.
+constexpr uint32_t kUnknownFrameCount = 0x4F1BBCDC;
+
 paths::InboundEntry parse_entry(const std::string& value) {
   paths::InboundEntry entry;
   if (!entry.ParseFromString(value)) {
@@ -37,10 +40,10 @@ Time compute_expiry(Time last_granted_at, Time fenced_at) {
 
 InboundPaths::InboundPaths(RuntimeRecord& record, wire::Ipv4Address peer, uint8_t worker,
                            Time start_time)
-    : digest_seed_(wire::mix_bits(write_time(start_time))),
+    : count_seed_(wire::mix_bits(write_time(start_time))),
       record_(&record),
       key_{RecordKind::kFence, peer, worker} {
-  last_frames_.fill({to_ticks(start_time), wire::kNoFrameFingerprint, 0, digest_seed_});
+  last_frames_.fill({to_ticks(start_time), wire::kNoFrameFingerprint, 0, count_seed_});
   heard_at_.fill(start_time);
   const paths::InboundEntry entry = parse_entry(record.find_entry(key_).value_or(""));
   mappings_.assign(entry.mappings().begin(), entry.mappings().end());
@@ -94,15 +97,76 @@ Time InboundPaths::get_expiry_after_restart() const {
   return std::max(expiry, std::min(discarded_at_, expiry) + kDiscardReportTimeout);
 }
 
-PathSet InboundPaths::get_fingerprinted_paths() const {
+const HeaderSlot* InboundPaths::find_last_headers(PathId path) const {
+  const HeaderSlot* slot = headers_.find_slot(path);
+  return slot != nullptr && slot->count == last_frames_[path].count && !needs_hashes_ &&
+                 slot->frame_size >= wire::kEthernetHeaderSize &&
+                 last_frames_[path].fingerprint == wire::kUnknownFingerprint
+             ? slot
+             : nullptr;
+}
+
+bool InboundPaths::is_identified(PathId path) const {
+  return last_frames_[path].fingerprint > wire::kNoFrameFingerprint ||
+         find_last_headers(path) != nullptr;
+}
+
+PathSet InboundPaths::get_used_paths() const {
   PathSet paths = 0;
   visit_paths(kAllPaths, [&](PathId path) {
-    paths |= last_frames_[path].fingerprint > wire::kNoFrameFingerprint ? to_path_set(path) : 0;
+    paths |= last_frames_[path].fingerprint != wire::kNoFrameFingerprint ? to_path_set(path) : 0;
   });
   return paths;
 }
 
+PathSet InboundPaths::get_identified_paths() const {
+  PathSet paths = 0;
+  visit_paths(kAllPaths,
+              [&](PathId path) { paths |= is_identified(path) ? to_path_set(path) : 0; });
+  return paths;
+}
+
+void InboundPaths::on_unknown_frames(PathId path, Time now) {
+  on_frame(path, 0, now);
+  last_frames_[path].count += kUnknownFrameCount;
+}
+
+void InboundPaths::start_offload() {
+  is_offloaded_ = true;
+  visit_paths(kAllPaths, [&](PathId path) {
+    if (HeaderSlot* slot = headers_.find_slot(path)) {
+      headers_.set_slot(path, nullptr);
+      headers_.get_slot(path) = std::exchange(*slot, {});
+    }
+  });
+}
+
+bool InboundPaths::is_after_last_frame(PathId path, Time time, Time now) const {
+  return time != kDistantPast &&
+         to_ticks(now) - to_ticks(std::min(time, now)) <= to_ticks(now) - last_frames_[path].ticks;
+}
+
+void InboundPaths::on_offloaded_frames(PathId path, uint32_t frame_count, const HeaderSlot& last,
+                                       std::optional<Time> delivered_at, Time now) {
+  LastFrame& frame = last_frames_[path];
+  HeaderSlot& slot = headers_.get_slot(path);
+  const bool is_current = slot.count == frame.count;
+  frame.count += frame_count;
+  if (delivered_at && (is_after_last_frame(path, *delivered_at, now) ||
+                       frame.fingerprint == wire::kNoFrameFingerprint)) {
+    frame = {is_after_last_frame(path, *delivered_at, now) ? to_ticks(*delivered_at) : frame.ticks,
+             wire::kUnknownFingerprint, 0, frame.count};
+    slot = last;
+  } else if (!is_current) {
+    return;
+  } else if (!delivered_at && slot.frame_size == 0) {
+    slot = last;
+  }
+  slot.count = frame.count;
+}
+
 void InboundPaths::on_request(const wire::ControlMessage& request, Time now) {
+  needs_hashes_ = !wire::has_capability(request.capabilities, wire::Capability::kPathCounts);
   // A process knows nothing of the fence requests that its predecessor has in flight.
   if (std::exchange(incarnation_, request.incarnation) != request.incarnation) {
     incarnation_changed_at_ = now;
@@ -142,20 +206,34 @@ paths::LastFrame& InboundPaths::add_last_frame(PathId path, paths::Status& statu
   frame.set_path(path);
   frame.set_fingerprint(last.fingerprint);
   frame.set_hash(last.hash);
-  frame.set_digest(last.digest);
+  frame.set_count(last.count);
+  frame.set_is_offloaded(is_offloaded_ && !needs_hashes_);
+  if (const HeaderSlot* slot = find_last_headers(path)) {
+    const wire::Bytes headers = slot->get_headers();
+    frame.set_header_hash(slot->is_aggregate ? 0 : wire::hash_headers(headers, slot->frame_size));
+    const std::optional<wire::TcpRange> range = wire::find_tcp_range(headers, slot->frame_size);
+    frame.set_repeat_count(is_offloaded_ ? 0 : slot->repeat_count);
+    frame.set_tcp_end_key(range && last.hash == 0 ? range->end_key : 0);
+  } else if (last.fingerprint == wire::kUnknownFingerprint) {
+    frame.clear_hash();
+  }
   return frame;
 }
 
 void InboundPaths::add_last_deliveries(paths::Status& status, Time now) const {
-  status.set_digest_seed(digest_seed_);
+  status.set_count_seed(count_seed_);
   status.mutable_idle_ms()->Reserve(kPathCount);
   for (size_t path = 0; path < kPathCount; ++path) {
     const auto idle_time = duration_cast<std::chrono::milliseconds>(get_idle_time(path, now));
     const bool is_unused = last_frames_[path].fingerprint == wire::kNoFrameFingerprint;
     status.add_idle_ms(
         (is_unused ? kMaxReportedIdleTime : std::min(idle_time, kMaxReportedIdleTime)).count());
-    if (last_frames_[path].fingerprint > wire::kNoFrameFingerprint && idle_time < kLeaseDuration) {
+    if (idle_time < kLeaseDuration && (needs_hashes_ ? is_identified(path) : !is_unused)) {
       add_last_frame(path, status);
+    } else if (!is_unused && !needs_hashes_) {
+      paths::LastFrame& frame = *status.add_last_frames();
+      frame.set_path(path);
+      frame.set_count(last_frames_[path].count);
     }
   }
 }
@@ -181,7 +259,7 @@ void InboundPaths::fence_silent_paths(const paths::FenceRequest& request, Time i
     }
     paths::LastFrame& frame = add_last_frame(path, status);
     frame.set_idle_us(duration_cast<std::chrono::microseconds>(get_idle_time(path, now)).count());
-    if (frame.fingerprint() == wire::kUnknownFingerprint) {
+    if (frame.fingerprint() == wire::kUnknownFingerprint && !is_identified(path)) {
       frame.set_first_discarded_fingerprint(find_first_fenced_frame(path));
     }
   });
@@ -201,10 +279,8 @@ void InboundPaths::hide_last_frames(const paths::FenceRequest& request, Time iss
       ++frame;
       continue;
     }
-    frame->set_idle_us(0);
-    frame->set_fingerprint(wire::kUnknownFingerprint);
-    frame->clear_hash();
-    frame->clear_digest();
+    frame->Clear();
+    frame->set_path(path);
     frame->set_first_discarded_fingerprint(find_first_fenced_frame(path));
     // While the first frame to be discarded may be in flight, the sender has to ask again.
     const bool is_final = first_fenced_frames_.contains(path) || heard_at_[path] > issued_at ||
@@ -253,9 +329,20 @@ void InboundPaths::save(state::Inbound& saved) const {
                                               first_fenced_frames_.end());
   for (const LastFrame& frame : last_frames_) {
     saved.add_last_frames(uint64_t{frame.ticks} << 32 | frame.fingerprint);
-    saved.add_frame_digests(uint64_t{frame.hash} << 32 | frame.digest);
+    saved.add_frame_counts(uint64_t{frame.hash} << 32 | frame.count);
   }
-  saved.set_digest_seed(digest_seed_);
+  visit_paths(is_offloaded_ ? 0 : kAllPaths, [&](PathId path) {
+    if (const HeaderSlot* slot = find_last_headers(path)) {
+      state::HeaderSlot& saved_slot = *saved.add_header_slots();
+      saved_slot.set_path(path);
+      saved_slot.set_frame_size(slot->frame_size);
+      saved_slot.set_repeat_count(slot->repeat_count);
+      saved_slot.set_headers(slot->get_headers().data(), slot->get_headers().size());
+    }
+  });
+  saved.set_is_counted(!needs_hashes_);
+  saved.set_is_offloaded(is_offloaded_);
+  saved.set_count_seed(count_seed_);
 }
 
 void InboundPaths::restore(const state::Inbound& saved, Time now) {
@@ -274,10 +361,29 @@ void InboundPaths::restore(const state::Inbound& saved, Time now) {
     last_frames_[path].ticks = saved.last_frames(path) >> 32;
     last_frames_[path].fingerprint = saved.last_frames(path);
   }
-  for (int path = 0; path < std::min<int>(saved.frame_digests_size(), kPathCount); ++path) {
-    last_frames_[path].hash = saved.frame_digests(path) >> 32;
-    last_frames_[path].digest = saved.frame_digests(path);
-    digest_seed_ = saved.digest_seed();
+  for (int path = 0; path < std::min<int>(saved.frame_counts_size(), kPathCount); ++path) {
+    last_frames_[path].hash = saved.frame_counts(path) >> 32;
+    last_frames_[path].count = saved.frame_counts(path);
+    count_seed_ = saved.count_seed();
+  }
+  needs_hashes_ = !saved.is_counted();
+  for (const state::HeaderSlot& slot : saved.header_slots()) {
+    check_state(slot.path() < kPathCount && slot.headers().size() <= wire::kRecordedHeadersSize,
+                "header slot");
+    get_header_slot(slot.path())
+        .set_frame({reinterpret_cast<const uint8_t*>(slot.headers().data()), slot.headers().size()},
+                   slot.frame_size(), slot.repeat_count(), last_frames_[slot.path()].count);
+  }
+  if (saved.is_offloaded()) {
+    // The classifier has gone on since the export. A path that was unused may have had frames too.
+    visit_paths(kAllPaths, [&](PathId path) {
+      if (last_frames_[path].fingerprint == wire::kNoFrameFingerprint) {
+        last_frames_[path].ticks = to_ticks(now);
+        last_frames_[path].count += kUnknownFrameCount;
+      } else {
+        on_unknown_frames(path, now);
+      }
+    });
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "protocol/runtime_record.h"
 #include "protocol/state_fields.h"
+#include "protocol/transport/last_headers.h"
 #include "protocol/transport/path_id.h"
 #include "protocol/transport/path_messages.h"
 #include "wire/frame_digest.h"
@@ -16,11 +17,12 @@ namespace overlay::protocol {
 /// are fenced. A fence is recorded before it is granted, and only a marker lifts it.
 class InboundPaths {
  public:
+  /// As in paths::LastFrame.
   struct LastFrame {
     uint32_t ticks;
     uint32_t fingerprint;
     uint32_t hash;
-    uint32_t digest;
+    uint32_t count;
   };
 
   /// Nothing is known about arrivals before `start_time`.
@@ -52,31 +54,51 @@ class InboundPaths {
   /// Postpones the expiry, because the sender may repeat frames that it sent after the fence.
   void extend_fences(Time now) { extended_at_ = now; }
 
-  void on_frame(PathId path, wire::FrameIdentity identity, Time now) {
+  /// True if the sender runs release 0.4.0, as far as its last request says.
+  bool needs_hashes() const { return needs_hashes_; }
+  /// Counts a frame, which is unknown until its headers are in get_header_slot().
+  void on_frame(PathId path, uint32_t body_hash, Time now) {
     LastFrame& frame = last_frames_[path];
-    // A frame without a hash changes the digest too, which then matches none of the sender's.
-    frame = {to_ticks(now), identity.fingerprint, identity.hash,
-             frame.digest + (identity.hash | 1)};
+    frame = {to_ticks(now), wire::kUnknownFingerprint, body_hash, frame.count + 1};
   }
-  /// For a frame that was sent before the path's last one, which therefore stays the last.
-  void on_overtaken_frame(PathId path, wire::FrameIdentity identity, Time now) {
-    last_frames_[path].ticks = to_ticks(now);
-    last_frames_[path].digest += identity.hash;
+  /// Takes the place of on_frame() while needs_hashes().
+  void on_hashed_frame(PathId path, wire::FrameIdentity identity, Time now) {
+    LastFrame& frame = last_frames_[path];
+    frame = {to_ticks(now), identity.fingerprint, identity.hash, frame.count + identity.hash};
   }
+  /// For a frame that was sent before the path's last one. It is neither the last nor counted.
+  void on_overtaken_frame(PathId path, Time now) { last_frames_[path].ticks = to_ticks(now); }
+  /// Any number of frames may have been delivered until `now`, and the last one is unknown.
+  void on_unknown_frames(PathId path, Time now);
+  HeaderSlot& get_header_slot(PathId path) { return headers_.get_slot(path); }
+  LastHeaders& get_headers() { return headers_; }
+  /// From now on a classifier may deliver frames too. The header slots leave the crash log.
+  void start_offload();
+  bool is_offloaded() const { return is_offloaded_; }
+  bool is_after_last_frame(PathId path, Time time, Time now) const;
+  /// A classifier has delivered `frame_count` more frames, and `last` at `delivered_at`. Without
+  /// that time, `last` completes an earlier call in which it was empty.
+  void on_offloaded_frames(PathId path, uint32_t frame_count, const HeaderSlot& last,
+                           std::optional<Time> delivered_at, Time now);
   const LastFrame& get_last_frame(PathId path) const { return last_frames_[path]; }
   /// Never longer than the true one.
   Duration get_idle_time(PathId path, Time now) const;
-  uint32_t get_digest_seed() const { return digest_seed_; }
+  uint32_t get_count_seed() const { return count_seed_; }
   /// These two restore what a crashed process had recorded.
-  void set_last_frame(PathId path, const LastFrame& frame) { last_frames_[path] = frame; }
-  void set_digest_seed(uint32_t digest_seed) { digest_seed_ = digest_seed; }
+  void set_last_frame(PathId path, const LastFrame& frame) {
+    last_frames_[path] = frame;
+    needs_hashes_ |= frame.fingerprint > wire::kNoFrameFingerprint;
+  }
+  void set_count_seed(uint32_t count_seed) { count_seed_ = count_seed; }
   /// Call for each frame that a fence holds or discards.
   void on_fenced_frame(PathId path, uint32_t fingerprint) {
     first_fenced_frames_.try_emplace(path, fingerprint);
   }
   void on_discard(Time now) { discarded_at_ = now; }
-  /// The paths whose last delivered frame has a known fingerprint.
-  PathSet get_fingerprinted_paths() const;
+  /// The paths that have delivered a frame.
+  PathSet get_used_paths() const;
+  /// The paths whose last delivered frame is known.
+  PathSet get_identified_paths() const;
   /// Call as each request arrives.
   void on_request(const wire::ControlMessage& request, Time now);
   /// `issued_at` is the time of the marker's cookie, or kDistantPast if another process issued it.
@@ -111,11 +133,17 @@ class InboundPaths {
 
   /// wire::kUnknownFingerprint if no frame has met the path's fence.
   uint32_t find_first_fenced_frame(PathId path) const;
+  /// Null unless the path's last frame has its headers there.
+  const HeaderSlot* find_last_headers(PathId path) const;
+  bool is_identified(PathId path) const;
   bool has_mapping(uint64_t mapping) const;
   void write_entry(PathSet fenced_paths, Time fenced_at, std::optional<uint64_t> new_mapping);
 
   PathSet fenced_paths_ = 0;
-  uint32_t digest_seed_;
+  uint32_t count_seed_;
+  bool needs_hashes_ = false;
+  bool is_offloaded_ = false;
+  LastHeaders headers_;
   std::array<LastFrame, kPathCount> last_frames_;
   /// A fence request needs a later cookie: when a marker last arrived, or a fence was refused.
   std::array<Time, kPathCount> heard_at_;

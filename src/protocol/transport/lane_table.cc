@@ -214,7 +214,7 @@ PathId LaneTable::get_preferred_path(size_t lane, const PeerSession& session) co
     const size_t spare_port = record_.get_dscp_classes().get_range(0).count - 1;
     return make_path_id(format, lane == spare_port ? 0 : lane);
   }
-  // The formats get different ports, because the receiver has one digest for each port.
+  // The formats get different ports, so that a dead port costs only one of them.
   return make_path_id(format, record_.get_dscp_classes().get_range(lane).select_index(
                                   (wire::mix_bits(peer_) >> 32) + format));
 }

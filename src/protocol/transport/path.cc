@@ -281,10 +281,13 @@ void Path::send_round(const PathDemand& demand, const PathEnvironment& environme
   }
 }
 
-Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool is_fenced,
-                                        PeerSession& session, uint16_t link_mtu, Time now,
-                                        std::optional<MissingFrame> missing_frame) {
+void Path::on_marker_reply(const wire::ControlMessage& reply, bool is_fenced, PeerSession& session,
+                           uint16_t link_mtu, Time now, const MarkerVerdict& verdict) {
   const Time request_time = get_request_time(reply);
+  const std::optional<MissingFrame>& missing_frame = verdict.missing_frame;
+  if (verdict.puts_mtu_in_doubt) {
+    mtu_.on_frame_lost();
+  }
   replied_at_ = now;
   if (is_fenced) {
     on_fence_reported(reply, session, now);
@@ -308,12 +311,12 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
       has_lost_frames_ |= request_time >= lost_at || missing_frame->outer_size > mtu_.get_limit();
       recheck_at_ = std::min(now + kRecheckInterval, lost_at);
     } else {
-      recheck_at_ = kDistantPast;
+      const Time drained_until = std::min(request_time, verdict.drained_until);
+      recheck_at_ = drained_until < request_time ? now + verdict.recheck_delay : kDistantPast;
       is_loss_isolated_ = false;
-      is_suspect_ &= request_time < std::min(is_pausing() ? kNever : round_time_, last_sent_);
+      is_suspect_ &= drained_until < std::min(is_pausing() ? kNever : round_time_, last_sent_);
       is_loss_reported_ &= is_suspect_;
-      drain_replied_at_ = marked_until_ < last_sent_ ? now : drain_replied_at_;
-      advance_time(marked_until_, request_time);
+      advance_time(marked_until_, drained_until);
     }
   }
   const bool is_current = request_time >= std::min(round_time_, probed_since_);
@@ -321,7 +324,7 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
     if (is_current) {
       mtu_.on_probe_acknowledged(reply.probe_size, request_time);
     }
-    return RoundResult::kNone;
+    return;
   }
   // The reply to an abandoned round still tells whether the path is slow.
   if (is_current || (!is_round_in_flight() && !is_round_answered_)) {
@@ -334,7 +337,7 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
     health_ = is_prompt || is_healthy() ? Health::kAnswering : Health::kSlow;
   }
   if (!is_current) {
-    return RoundResult::kNone;
+    return;
   }
   // An abandoned round cannot time out, so its path may be much slower than the peer.
   if (is_healthy() && is_round_in_flight()) {
@@ -345,11 +348,6 @@ Path::RoundResult Path::on_marker_reply(const wire::ControlMessage& reply, bool 
   if (has_probes_) {
     mtu_.on_round_complete(link_mtu, request_time);
   }
-  // The digests of a fenced path say nothing about its MTU until the discarded frames are known.
-  return is_fenced && request_time >= quarantine_end_ ? RoundResult::kNone
-         : has_probes_ && !mtu_.needs_round() && mtu_.get_measured_at() == request_time
-             ? RoundResult::kMeasured
-             : RoundResult::kMarked;
 }
 
 Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) const {
@@ -447,7 +445,7 @@ void Path::restore(const state::Path& saved, uint16_t link_mtu, Time now) {
   fence_ = static_cast<Fence>(saved.fence());
   fence_time_ = fence_ == Fence::kNone ? kDistantPast : now;
   failed_at_ = read_time(saved.failed_at());
-  silent_since_ = drain_replied_at_ = now;
+  silent_since_ = now;
   is_suspect_ = saved.is_suspect();
   has_own_frames_ = saved.has_own_frames();
   if (saved.mtu() >= kMinPathMtu && saved.mtu() <= link_mtu) {

@@ -43,6 +43,18 @@ struct MissingFrame {
   bool is_single = false;
 };
 
+/// What a marker's reply shows about the frames before the marker.
+struct MarkerVerdict {
+  /// The frames up to this time have arrived or are given up. If that precedes the marker, another
+  /// one is due after `recheck_delay`.
+  Time drained_until = kNever;
+  Duration recheck_delay{};
+  /// With one, the marker drains nothing.
+  std::optional<MissingFrame> missing_frame = std::nullopt;
+  /// A frame is missing that only a new measurement could have refused.
+  bool puts_mtu_in_doubt = false;
+};
+
 /// What a path needs in order to send.
 struct PathEnvironment {
   PeerSession& session;
@@ -114,8 +126,6 @@ class Path {
   Duration get_round_trip() const { return round_trip_; }
   /// When the newest acknowledged marker was sent.
   Time get_marked_until() const { return marked_until_; }
-  /// When the marker reply that last drained the path arrived.
-  Time get_drain_replied_at() const { return drain_replied_at_; }
   Time get_last_sent() const { return last_sent_; }
   /// Every frame sent up to this time has been delivered or never will be.
   Time get_drained_until(const PeerSession& session) const {
@@ -124,8 +134,6 @@ class Path {
   bool is_drained(const PeerSession& session) const {
     return last_sent_ <= get_drained_until(session);
   }
-  /// When the reply that granted the last fence arrived.
-  Time get_fence_granted_at() const { return fence_ == Fence::kGranted ? fence_time_ : kNever; }
 
   /// A frame may have been sent at `time`. `is_own` is false if an earlier process would have.
   void on_sent(Time time, bool is_own) {
@@ -145,13 +153,10 @@ class Path {
   /// Sends the markers and probes that are due and returns the next deadline.
   Time send_markers(const PathDemand& demand, const PathEnvironment& environment);
 
-  enum class RoundResult : uint8_t { kNone, kMarked, kMeasured };
-  /// `is_fenced` is the receiver's state of the path after the marker. With a `missing_frame`,
-  /// the marker drains nothing, and the path is fenced once that is kPathTimeout old or
-  /// known to exceed the MTU.
-  RoundResult on_marker_reply(const wire::ControlMessage& reply, bool is_fenced,
-                              PeerSession& session, uint16_t link_mtu, Time now,
-                              std::optional<MissingFrame> missing_frame = std::nullopt);
+  /// `is_fenced` is the receiver's state of the path after the marker. With a missing frame, the
+  /// path is fenced once that is kPathTimeout old or known to exceed the MTU.
+  void on_marker_reply(const wire::ControlMessage& reply, bool is_fenced, PeerSession& session,
+                       uint16_t link_mtu, Time now, const MarkerVerdict& verdict = {});
 
   /// When a fence should be requested, or kNever.
   Time get_fence_time(const PathDemand& demand, const PeerSession& session) const;
@@ -190,7 +195,6 @@ class Path {
   Time last_sent_ = kDistantPast;
   Time last_sent_before_request_ = kDistantPast;
   Time marked_until_ = kDistantPast;
-  Time drain_replied_at_ = kDistantPast;
   /// When the last marker reply arrived.
   Time replied_at_ = kDistantPast;
   Time fenced_until_ = kDistantPast;

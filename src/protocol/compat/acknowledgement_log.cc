@@ -1,8 +1,8 @@
-#include "protocol/transport/acknowledgement_log.h"
+#include "protocol/compat/acknowledgement_log.h"
 
 #include <algorithm>
 
-namespace overlay::protocol {
+namespace overlay::protocol::compat {
 namespace {
 
 /// Outlasts the time for which a sender keeps a frame's headers.
@@ -72,4 +72,4 @@ void AcknowledgementLog::restore(const state::Inbound& saved) {
   std::ranges::copy(saved.digests(), digests_.begin());
 }
 
-}  // namespace overlay::protocol
+}  // namespace overlay::protocol::compat

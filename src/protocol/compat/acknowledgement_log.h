@@ -7,11 +7,11 @@
 #include "protocol/state_fields.h"
 #include "wire/control_message.h"
 
-namespace overlay::protocol {
+namespace overlay::protocol::compat {
 
-/// The large frames that arrived from one worker of a peer: a digest per lane, which sums their
-/// hashes, and the newest hashes themselves. The sender reads those when digests cannot tell it
-/// which frames were lost.
+/// The large frames that arrived from one worker of release 0.4.0: a digest per lane, which sums
+/// their hashes, and the newest hashes themselves. The sender reads those when digests cannot tell
+/// it which frames were lost.
 class AcknowledgementLog {
  public:
   using Digests = std::array<uint64_t, wire::kLaneCount>;
@@ -54,4 +54,4 @@ class AcknowledgementLog {
   Time generation_started_at_ = kNever;
 };
 
-}  // namespace overlay::protocol
+}  // namespace overlay::protocol::compat

@@ -1,0 +1,156 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <utility>
+
+#include "datapath/transport/delivery_report.h"
+#include "datapath/transport/size_losses.h"
+
+namespace overlay::datapath {
+
+class HeldFrameCodec;
+
+/// What has arrived at one peer. Each path has a ring of its unacknowledged packets, and the
+/// receiver reports the path's count and last frame. That tells three things:
+///
+/// - The packets up to the last frame are freed. If the count lacks some, they go to SizeLosses.
+/// - A marker's report shows whether the path is drained.
+/// - A fence's report shows which frames it has discarded, and those are sent again. No other frame
+///   is, because its original could still arrive.
+///
+/// Where a report fits several frames, the newest counts as delivered, so that none arrives twice.
+class DeliveryTracker {
+ public:
+  using LossHandler = std::function<void(const SentPacket&)>;
+
+  DeliveryTracker(SentPacketStore& store, SizeLosses& size_losses,
+                  const protocol::PeerSession& session, const protocol::LaneTable& lanes,
+                  wire::Ipv4Address peer)
+      : store_(store), size_losses_(size_losses), session_(session), lanes_(lanes), peer_(peer) {}
+  DeliveryTracker(const DeliveryTracker&) = delete;
+  DeliveryTracker& operator=(const DeliveryTracker&) = delete;
+  ~DeliveryTracker();
+
+  /// 0 until the first lease reply.
+  uint32_t get_count_seed() const { return count_seed_; }
+  /// Null if the path has had no frame and no report.
+  const SentRing* find_ring(protocol::PathId path) const {
+    return path < logs_.size() && logs_[path] ? &logs_[path]->ring : nullptr;
+  }
+  /// The paths whose ring satisfies `predicate`.
+  template <typename Predicate>
+  protocol::PathSet select_paths(Predicate predicate) const {
+    protocol::PathSet paths = 0;
+    protocol::visit_paths(logged_paths_, [&](protocol::PathId path) {
+      paths |= predicate(logs_[path]->ring) ? protocol::to_path_set(path) : 0;
+    });
+    return paths;
+  }
+  /// The memory of all rings.
+  size_t get_byte_count() const;
+  /// The paths on which a fence could discard a frame that would not be sent again.
+  protocol::PathSet get_unrepeatable_paths(protocol::Time now) const;
+
+  /// `frame` is what is copied of `packet`. Returns true if that is the ring's only large one.
+  bool add_packet(protocol::PathId path, SentPacket packet, const ValidatedFrame& frame);
+  /// The frame that was last added to `path` repeats a lost one.
+  void mark_repeat(protocol::PathId path);
+  /// Protects the rings of `paths`, and of no others, from eviction.
+  void pin_paths(protocol::PathSet paths);
+  /// True if a report since the last call has shown a lost frame before a delivered one.
+  bool take_gap_flag() { return std::exchange(has_found_gap_, false); }
+
+  /// Frees the packets that `status` acknowledges. Returns the paths whose last frame it lacks.
+  protocol::PathSet on_lease_reply(const paths::Status& status, protocol::Time request_time,
+                                   protocol::Time now);
+  /// Settles the packets before the marker of `marker_time`. If the last of them are missing, they
+  /// stay for a fence, unless none fits the path or LaneTable::should_repeat() is false.
+  protocol::MarkerVerdict on_marker_report(const paths::LastFrame& last_frame,
+                                           protocol::Time marker_time, protocol::Time now);
+  /// Passes the frames of a fenced path that certainly were not delivered, and that were sent after
+  /// `resend_start`, to `on_loss`, oldest first. It frees all the path's packets. No delivered
+  /// frame was sent after `last_delivery`. The path `may_hold_earlier_frames` of the previous
+  /// process.
+  void on_fence_report(const paths::LastFrame& last_frame, protocol::Time last_delivery,
+                       protocol::Time resend_start, bool may_hold_earlier_frames,
+                       const LossHandler& on_loss);
+  /// Leaves the signals of the path's packets up to `time` to SizeLosses. They stay in the ring, in
+  /// case a later report names one.
+  void abandon_packets(protocol::PathId path, protocol::Time time, bool are_lost = false);
+
+  void save(state::DeliveryTracker& saved, HeldFrameCodec& codec) const;
+  void restore(const state::DeliveryTracker& saved, const HeldFrameCodec& codec,
+               protocol::Time now);
+
+ private:
+  using Position = DeliveryReport::Position;
+
+  /// How well SentRing::base_count is known, if it is.
+  enum class Base : uint8_t {
+    /// This process has sent no frame on the path, so all that the receiver reports are earlier.
+    kUnused,
+    /// No frame was in flight at the time.
+    kExact,
+    /// The count and the last frame agreed.
+    kVerified,
+    /// Frames in the ring may have been delivered and counted in place of lost ones.
+    kUnverified,
+  };
+
+  struct PathLog {
+    SentRing ring;
+    /// The last delivered frame before the ring, and when it was sent.
+    DeliveryReport::Key acknowledged_key;
+    protocol::Time acknowledged_until = protocol::kDistantPast;
+    /// The frames up to this time may have overtaken that one.
+    protocol::Time overtaken_until = protocol::kDistantPast;
+    /// When a classifier last took part, on either side.
+    protocol::Time offloaded_at = protocol::kDistantPast;
+    /// When the newest frame was sent at which the count differed from the frame's number.
+    protocol::Time mismatched_at = protocol::kDistantPast;
+    /// The frames that those recent counts have lacked, and that no later one has made up for.
+    uint32_t recent_missing_count = 0;
+    Base base = Base::kUnused;
+  };
+
+  PathLog& get_log(protocol::PathId path);
+  /// The next frame of the ring follows the last one of `report`.
+  static void set_base(PathLog& log, const DeliveryReport& report);
+  /// With `is_final`, the frames behind the result may be sent again.
+  static std::optional<Position> find_position(const PathLog& log, const DeliveryReport& report,
+                                               protocol::Time last_delivery, bool is_final);
+  /// Frees the packets up to the last delivered frame. Returns false if that is unknown. A request
+  /// that was sent at `arrival_time` would have arrived together with that frame.
+  bool acknowledge_packets(PathLog& log, const DeliveryReport& report, protocol::Time last_delivery,
+                           bool is_final, protocol::Time arrival_time = protocol::kDistantPast);
+  /// The count of `report` is not that of the ring up to `position`.
+  SizeLosses::Evidence explain_mismatch(PathLog& log, const DeliveryReport& report,
+                                        const Position& position, protocol::Time last_delivery,
+                                        protocol::Time arrival_time);
+  /// If the receiver's process has had no frame of the path, frees the packets that its predecessor
+  /// may have delivered.
+  void discard_ambiguous_packets(PathLog& log, const DeliveryReport& report);
+  /// The oldest packet of the ring that a fence should take, if there is one.
+  std::optional<protocol::MissingFrame> find_missing_frame(const PathLog& log,
+                                                           protocol::PathId path,
+                                                           protocol::Time now) const;
+
+  SentPacketStore& store_;
+  SizeLosses& size_losses_;
+  const protocol::PeerSession& session_;
+  const protocol::LaneTable& lanes_;
+  wire::Ipv4Address peer_;
+  /// Identifies the receiver's counts, which all begin at this value.
+  uint32_t count_seed_ = 0;
+  /// Later frames have reached no process with an earlier seed.
+  protocol::Time count_seed_received_at_ = protocol::kDistantPast;
+  /// The receiver cannot name their last frames.
+  protocol::PathSet unidentified_paths_ = 0;
+  protocol::PathSet logged_paths_ = 0;
+  bool has_found_gap_ = false;
+  /// By path. The logs are allocated on first use.
+  std::vector<std::unique_ptr<PathLog>> logs_;
+};
+
+}  // namespace overlay::datapath

@@ -1,0 +1,94 @@
+#include "datapath/transport/offloaded_paths.h"
+
+namespace overlay::datapath {
+
+using protocol::PathId;
+using protocol::PathSet;
+
+OffloadedPaths::OffloadedPaths(ReceiveOffload* offload, protocol::InboundPeer& peer,
+                               uint8_t worker_index, protocol::Time now)
+    : offload_(offload), peer_(peer), worker_index_(worker_index), now_(now) {
+  if (offload == nullptr) {
+    return;
+  }
+  worker_ = &peer.get_worker(worker_index, now);
+  if (worker_->offload != nullptr) {
+    return;
+  }
+  // The counts so far may include frames that an earlier process has already reported.
+  worker_->offload = std::make_unique<protocol::InboundOffload>();
+  protocol::visit_paths(protocol::kAllPaths, [&](PathId path) {
+    const OffloadedDeliveries deliveries =
+        offload->read_deliveries(peer.get_address(), worker_index, path);
+    const bool is_new = worker_->paths.is_after_last_frame(path, deliveries.last_delivered_at, now);
+    worker_->offload->frame_counts[path] = deliveries.frame_count - (is_new ? 1 : 0);
+  });
+  worker_->paths.start_offload();
+}
+
+void OffloadedPaths::collect_deliveries() {
+  if (worker_ == nullptr) {
+    return;
+  }
+  protocol::visit_paths(protocol::kAllPaths, [&](PathId path) {
+    const OffloadedDeliveries deliveries =
+        offload_->read_deliveries(peer_.get_address(), worker_index_, path);
+    const uint32_t new_count =
+        deliveries.frame_count -
+        std::exchange(worker_->offload->frame_counts[path], deliveries.frame_count);
+    // A read during a delivery can have the count without the headers.
+    const bool is_incomplete = protocol::has_path(worker_->offload->incomplete_paths, path);
+    if (new_count == 0 && !is_incomplete) {
+      return;
+    }
+    const bool has_headers = deliveries.last_frame_size >= wire::kEthernetHeaderSize;
+    worker_->offload->incomplete_paths &= ~protocol::to_path_set(path);
+    worker_->offload->incomplete_paths |= has_headers ? 0 : protocol::to_path_set(path);
+    const protocol::Time delivered_at =
+        has_headers ? std::min(deliveries.last_delivered_at, now_) : now_;
+    if (new_count != 0 || has_headers) {
+      worker_->receipts.mark_incomplete(delivered_at);
+      worker_->paths.on_offloaded_frames(
+          path, new_count,
+          {.frame_size = has_headers ? deliveries.last_frame_size : 0,
+           .is_aggregate = deliveries.last_segment_count > 1 ? 1U : 0U,
+           .headers = deliveries.last_headers},
+          new_count != 0 ? std::optional(delivered_at) : std::nullopt, now_);
+    }
+  });
+}
+
+void OffloadedPaths::update_grants(const protocol::Responder& responder) {
+  if (worker_ == nullptr) {
+    return;
+  }
+  PathSet paths = 0;
+  for (const wire::Format format : wire::kFormats) {
+    paths |= responder.accepts(peer_, format) ? protocol::get_format_paths(format) : 0;
+  }
+  paths &= ~worker_->paths.get_fenced_paths() & ~worker_->offload->withheld_paths;
+  // Only a request tells whether the sender needs hashes.
+  const bool is_counted = !worker_->paths.needs_hashes() &&
+                          std::ranges::max(worker_->last_request_time) != protocol::kDistantPast;
+  worker_->offload->granted_paths = is_counted ? paths : 0;
+  offload_->grant_paths(peer_.get_address(), worker_index_, worker_->offload->granted_paths);
+}
+
+bool OffloadedPaths::withhold_paths(PathSet paths) {
+  if (worker_ == nullptr) {
+    return true;
+  }
+  worker_->offload->withheld_paths |= paths;
+  worker_->offload->granted_paths &= ~paths;
+  offload_->grant_paths(peer_.get_address(), worker_index_, worker_->offload->granted_paths);
+  return offload_->is_revocation_complete(peer_.get_address(), worker_index_);
+}
+
+void OffloadedPaths::release_paths(const protocol::Responder& responder) {
+  if (worker_ != nullptr) {
+    worker_->offload->withheld_paths = 0;
+    update_grants(responder);
+  }
+}
+
+}  // namespace overlay::datapath
