@@ -22,12 +22,7 @@ constexpr std::string_view kOperation = "redirect VXLAN's UDP port to overlayd's
 constexpr size_t kHoldCapacityBytes = size_t{512} << 20;
 
 uint32_t get_state_map_id(const Steering& steering) {
-  bpf_map_info info{};
-  uint32_t size = sizeof info;
-  check_system_call(bpf_obj_get_info_by_fd(
-                        open_map(steering.get_ingress_program(), "state_map").get(), &info, &size),
-                    kOperation);
-  return info.id;
+  return get_map_id(open_map(steering.get_ingress_program(), "state_map").get());
 }
 
 uint64_t get_socket_cookie(int socket) {

@@ -78,9 +78,13 @@ class DataPlane {
   /// `on_started` runs on each worker before its first poll.
   void start_forwarding(const WorkerFunction& on_started = [](Worker&) {});
   void stop_forwarding();
+  bool is_forwarding() const { return is_forwarding_; }
   /// `on_paused` runs on each worker once all have paused, with no packet between two of them.
   void pause_forwarding(const WorkerFunction& on_paused);
   void resume_forwarding() { run_on_workers(&Worker::resume_forwarding); }
+
+  /// Called when the tables have turned out to be outdated, and the workers have stopped.
+  std::function<void()> on_suspended = [] {};
 
   /// True if no worker has handled a packet or a timer for `duration`. It wakes none of them.
   bool is_idle_for(protocol::Duration duration) const;

@@ -223,14 +223,28 @@ def test_tcp_is_intact_with_default_offloads_and_gro_below_a_bridge(lab, is_peer
     for namespace, device in (("h1", get_port(lab, "remote")), ("h0", "wire"),
                               ("guest-web", "eth0")):
         lab.pin_receive_queues(namespace, device)
-    for offloads in ("gro off", "gro on tso off tx-udp-segmentation off"):
-        for host in addresses:
-            lab.run_shell(host, f"ethtool -K wire {offloads}")
-        wait_for_connectivity(lab, "remote", "web")
-        summary = measure_tcp(lab, "remote", "web", "--bytes=20M", "--window=256K")["sum_sent"]
-        assert summary["retransmits"] < 500
-        assert lab.read_kernel_counter("web", "TcpInCsumErrors") == 0
-        assert lab.read_kernel_counter("web", "TcpExtTCPOFOQueue") == 0
+
+    def check_transfers(window):
+        for offloads in ("gro off", "gro on tso off tx-udp-segmentation off"):
+            for host in addresses:
+                lab.run_shell(host, f"ethtool -K wire {offloads}")
+            wait_for_connectivity(lab, "remote", "web")
+            result = measure_tcp(lab, "remote", "web", "--bytes=20M", f"--window={window}")
+            assert result["sum_sent"]["retransmits"] < 500
+            assert lab.read_kernel_counter("web", "TcpInCsumErrors") == 0
+            assert lab.read_kernel_counter("web", "TcpExtTCPOFOQueue") == 0
+
+    # At the kernel's speed, a larger window can overflow the veth pair's ring of 256 packets.
+    check_transfers("128K")
+    assert is_peer_adopted or read_status(lab, "h0")["counters"]["kernel_delivered"] > 1000
+    # A capture puts the port on the slow path, where the segmenter splits the merged packets.
+    config = lab.info["hosts"]["h0"]["config"]
+    lab.start_command("h0", BIN_DIRECTORY / "overlayd", "--config", config, "capture", "web",
+                      "--count=4000000000", "--seconds=600", "--snapshot-length=64",
+                      stdout=subprocess.DEVNULL)
+    wait_until(lambda: any(port.get("path") == "slow" for port in read_status(lab, "h0")["ports"]),
+               "the captured port is on the slow path")
+    check_transfers("256K")
     assert json.loads(lab.run_shell("h0", "ip -json -stats link show ovsegment1"))[0][
         "stats64"]["rx"]["packets"] > 1000
 

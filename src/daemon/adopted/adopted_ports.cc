@@ -145,7 +145,7 @@ void AdoptedPorts::set_uplink(const io::Uplink& uplink) {
       open_classifier();
     }
     update_redirect();
-    share_transmit_tables();
+    share_fast_path_maps();
   } catch (const std::runtime_error&) {
     // The pending or periodic update_ports() fails in the same way, and reports it.
     needs_links_ = true;
@@ -522,7 +522,8 @@ std::optional<bridge::FastPathStatus> AdoptedPorts::get_fast_path_status() const
   return classifier_->fast_path->get_fast_path().get_status();
 }
 
-void AdoptedPorts::share_transmit_tables() {
+void AdoptedPorts::share_fast_path_maps() {
+  receive_lease_.follow_classifier(classifier_ ? &classifier_->steering : nullptr);
   if (host_.data_plane) {
     host_.data_plane->set_transmit_tables(classifier_ ? classifier_->steering.get_transmit_tables()
                                                       : nullptr);
@@ -530,7 +531,7 @@ void AdoptedPorts::share_transmit_tables() {
 }
 
 void AdoptedPorts::publish_slots() {
-  share_transmit_tables();
+  share_fast_path_maps();
   if (host_.data_plane) {
     host_.data_plane->get_ports().get_guests().load_slots(
         classifier_ ? &classifier_->steering : nullptr,
@@ -557,6 +558,8 @@ void AdoptedPorts::update_ports() {
       publish_slots();
     }
     if (classifier_) {
+      // First, because the kernel is still delivering by the tables of an earlier process.
+      receive_lease_.follow_classifier(&classifier_->steering);
       refresh_links(*classifier_);
       bind_ports(*classifier_, {});
     } else {

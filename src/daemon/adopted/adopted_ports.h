@@ -10,6 +10,7 @@
 #include "bridge/port_binder.h"
 #include "bridge/socket_redirect.h"
 #include "daemon/adopted/fast_path_monitor.h"
+#include "daemon/adopted/receive_lease.h"
 #include "daemon/adopted/shared_address_monitor.h"
 #include "daemon/config.h"
 #include "daemon/event_loop.h"
@@ -100,7 +101,7 @@ class AdoptedPorts {
   void bind_ports(Classifier& classifier, std::span<const bridge::FdbEntry> fdb_entries);
   void update_fast_path(Classifier& classifier);
   bridge::AdoptedNetworks collect_networks() const;
-  void share_transmit_tables();
+  void share_fast_path_maps();
   void publish_slots();
   void set_problems(std::vector<std::string> problems);
   void handle_timer();
@@ -125,6 +126,7 @@ class AdoptedPorts {
   std::vector<std::string> problems_;
   std::vector<std::string> failed_vms_;
   std::set<bridge::AddressKey> captured_vms_;
+  ReceiveLease receive_lease_{loop_, host_};
   EventLoop::Timer timer_;
   EventLoop::Timer verification_timer_;
 };

@@ -9,6 +9,7 @@
 #include "io/error_list.h"
 #include "io/export.h"
 #include "io/input_watch.h"
+#include "io/socket_option.h"
 #include "io/udp/ipsec_guard.h"
 #include "io/udp/kernel_settings.h"
 #include "io/udp/neighbor_hold.h"
@@ -129,6 +130,10 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
     if (!socket || get_bound_port(socket.get()) != port) {
       socket = open_receive_socket(config.address, port, worker_index, config.worker_count,
                                    device.segmentation_offload);
+    }
+    if (device.vxlan_receive_port != wire::get_vxlan_port()) {
+      // A classifier marks its punts there.
+      set_socket_option(socket.get(), IPPROTO_IP, IP_RECVTTL, 1);
     }
     receivers_[format] =
         std::make_unique<Receiver>(std::move(socket), format, ShareFilter::load_filter());
