@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/if_link.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
@@ -169,7 +170,7 @@ class Adoption {
     if (was_adopted) {
       remove_unlisted_entries();
     }
-    synchronize_entries(netlink_, view_, /*is_forced=*/was_adopted);
+    synchronize_entries(netlink_, view_, /*is_forced=*/false);
     // An overlayd that started before the record was removed has installed a new classifier.
     if (is_daemon_owner()) {
       throw std::runtime_error("overlayd has started meanwhile and has the traffic; retry");
@@ -284,14 +285,15 @@ class Adoption {
   void update_tunnel_entries() {
     for (const VxlanNetwork& network : read_usable_networks(netlink_, links_)) {
       for (const FdbEntry& entry : network.fdb_entries) {
-        if (entry.remote_address && entry.kind == FdbEntry::Kind::kLearned) {
+        // On a device that does not learn, such an entry is a routing daemon's.
+        if (entry.remote_address && entry.kind == FdbEntry::Kind::kLearned &&
+            network.vxlan_device.settings.get_integer(IFLA_VXLAN_LEARNING) != 0) {
           netlink_.remove_fdb_entry(entry);
         }
       }
     }
-    std::vector<FdbChange> changes =
-        plan_fdb_changes(view_, read_usable_networks(netlink_, links_), /*is_forced=*/true)
-            .list_changes(/*removes_foreign_entries=*/true);
+    std::vector<FdbChange> changes = plan_fdb_changes(view_, read_usable_networks(netlink_, links_))
+                                         .list_changes(/*removes_foreign_entries=*/false);
     std::erase_if(changes, [&](const FdbChange& change) {
       return change.action == FdbChange::Action::kRemove &&
              !bridge::find_link(links_, change.entry.ifindex)->vxlan;

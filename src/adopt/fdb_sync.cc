@@ -11,6 +11,7 @@
 
 #include "adopt/preconditions.h"
 #include "bridge/port_identity.h"
+#include "bridge/tunnel_table.h"
 #include "common/address.h"
 #include "wire/inner_frame.h"
 
@@ -278,6 +279,11 @@ class NetworkPlanner {
     }
   }
 
+  /// True for a host that does not receive the network's multicast group.
+  bool needs_own_copy(uint32_t address) const {
+    return host_.managed_addresses.contains(address) && !view_.bridged_hosts.contains(address);
+  }
+
   void plan_flood_list() {
     std::set<uint32_t> addresses;
     for (const auto* hosts : {&view_.remote_address_by_mac, &view_.next_address_by_mac}) {
@@ -285,11 +291,20 @@ class NetworkPlanner {
         addresses.insert(address);
       }
     }
-    bool has_group = false;
+    const auto is_own_group = [&](const FdbEntry* entry) {
+      return entry->mac == 0 && !entry->has_overrides && !is_forced_ &&
+             is_multicast_group(entry->remote_address.value_or(0)) &&
+             entry->remote_address == bridge::get_tunnel_group(network_.vxlan_device);
+    };
+    if (std::ranges::any_of(flood_entries_, is_own_group)) {
+      std::erase_if(addresses, [&](uint32_t address) { return !needs_own_copy(address); });
+    }
     std::vector<FdbChange> removals;
     for (const FdbEntry* entry : flood_entries_) {
       const uint32_t address = entry->remote_address.value_or(0);
-      has_group |= entry->mac == 0 && is_multicast_group(address);
+      if (is_own_group(entry)) {
+        continue;
+      }
       // An entry with its own outgoing device serves as well.
       if (entry->mac != 0 || entry->has_overrides || addresses.erase(address) == 0) {
         (leads_outside(*entry) ? plan_.foreign_removals
@@ -299,9 +314,7 @@ class NetworkPlanner {
       }
     }
     for (const uint32_t address : addresses) {
-      if (is_forced_ || !has_group || host_.managed_addresses.contains(address)) {
-        add_entry({tunnel_ifindex_, 0, address});
-      }
+      add_entry({tunnel_ifindex_, 0, address});
     }
     std::ranges::move(removals, std::back_inserter(plan_.changes));
   }

@@ -58,6 +58,9 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
     if (!host.unmanaged()) {
       view.managed_addresses.insert(host.address());
     }
+    if (host.reports_ports()) {
+      view.reporting_addresses.insert(host.address());
+    }
     address_by_host[host.name()] = host.address();
     view.fleet_addresses.insert(host.address());
     view.vxlan_port = std::max<uint16_t>(view.vxlan_port, host.vxlan_port());
@@ -84,6 +87,9 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
     for (const uint32_t location : {address, address_by_host.at(spec.host())}) {
       for (const uint64_t mac : vm.extra_macs()) {
         network.hosts_by_further_mac[mac].insert(location);
+      }
+      if (inventory::get_port_type(vm, location) == schema::PORT_TYPE_ADOPTED) {
+        network.bridged_hosts.insert(location);
       }
       if (vm.is_gateway()) {
         network.gateway_hosts.insert(location);

@@ -42,6 +42,8 @@ struct NetworkView {
   /// The hosts of the VMs that list each further address, and those of the gateways.
   std::map<uint64_t, std::set<uint32_t>> hosts_by_further_mac;
   std::set<uint32_t> gateway_hosts;
+  /// The hosts that have a VM on a bridge, and so have joined the network's multicast group.
+  std::set<uint32_t> bridged_hosts;
   /// The primary and further addresses of all its VMs.
   std::set<uint64_t> listed_macs;
   bool has_tag_rules = false;
@@ -63,6 +65,8 @@ struct HostView {
   /// The addresses of all known hosts.
   std::set<uint32_t> fleet_addresses;
   std::set<uint32_t> managed_addresses;
+  /// The hosts that report their ports.
+  std::set<uint32_t> reporting_addresses;
   /// The inventory may have further hosts.
   bool has_only_peers = false;
   /// All known networks, with or without a VM on this host.

@@ -13,6 +13,7 @@
 #include "adopt/vxlan_settings.h"
 #include "bridge/port_identity.h"
 #include "bridge/tunnel_settings.h"
+#include "bridge/tunnel_table.h"
 #include "common/address.h"
 #include "wire/udp_port.h"
 
@@ -40,7 +41,9 @@ class NetworkCheck {
   void check_bridge() {
     const Link& bridge = network_.bridge;
     for (const std::string& address : bridge.address_texts) {
-      add_problem("bridge {} has the address {}, which no VM could reach", bridge.name, address);
+      add_problem(
+          "bridge {} has the address {}, which no VM could reach: a routed bridge is not supported",
+          bridge.name, address);
     }
     for (const auto& [type, description] :
          {std::pair{IFLA_BR_VLAN_FILTERING,
@@ -88,7 +91,8 @@ class NetworkCheck {
     }
   }
 
-  void check_tunnel() {
+  /// `host_dscp` is the one that overlayd would send.
+  void check_tunnel(uint8_t host_dscp) {
     const Link& tunnel = network_.vxlan_device;
     std::vector<UnsupportedSetting> settings = list_unsupported_settings(tunnel.settings);
     std::erase_if(settings, [&](const UnsupportedSetting& setting) {
@@ -98,6 +102,11 @@ class NetworkCheck {
       settings.push_back({"local " + common::format_ipv4(network_.local_address),
                           "overlayd would use the host's address in the inventory, and get no "
                           "packets for this one"});
+    }
+    if (const uint8_t dscp = bridge::get_tunnel_dscp(tunnel); dscp != host_dscp) {
+      settings.push_back({fmt::format("tos {:#x}", dscp << 2),
+                          "another device has another, and a host has only one, so packets would "
+                          "lose their class in the underlay"});
     }
     // No forwarding entries are written for remote VMs, so their frames may be flooded.
     if (tunnel.port_settings.get_integer(IFLA_BRPORT_UNICAST_FLOOD) == 0) {
@@ -157,6 +166,8 @@ class NetworkCheck {
   void check_remote_entries() {
     const Link& tunnel = network_.vxlan_device;
     std::map<uint64_t, bool> is_unanswered_by_mac;
+    // Only the VXLAN device's entry tells the host.
+    std::map<uint64_t, uint32_t> host_by_mac;
     for (const FdbEntry& entry : network_.fdb_entries) {
       if (entry.has_overrides) {
         add_problem("{} forwards {} with its own UDP port, VNI, next hop or IPv6 address",
@@ -166,9 +177,16 @@ class NetworkCheck {
           !view_.listed_macs.contains(entry.mac) && view_.gateway_hosts.empty() &&
           !context_.ignored_macs.contains(entry.mac) && !is_host_mac(context_.view, entry.mac)) {
         is_unanswered_by_mac[entry.mac] |= entry.is_unanswered;
+        host_by_mac[entry.mac] |= entry.remote_address.value_or(0);
       }
     }
     for (const auto& [mac, is_unanswered] : is_unanswered_by_mac) {
+      // The inventory has every guest of such a host, so this is a bridge or a deleted VM.
+      const HostView& host = context_.view;
+      if (host_by_mac[mac] != 0 ? host.reporting_addresses.contains(host_by_mac[mac])
+                                : host.reporting_addresses == host.fleet_addresses) {
+        continue;
+      }
       // This is how the bridge of a host that has not run `sync` looks.
       if (is_unanswered && (mac & kLocallyAdministeredBit) != 0) {
         spdlog::warn("{} will drop the frames of {}, which no VM has and no guest has answered",
@@ -246,12 +264,13 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
   });
   std::vector<std::string> problems =
       list_other_port_problems(networks.empty() ? context.links : inventory_tunnels);
+  const uint8_t host_dscp = bridge::select_outer_settings(networks).dscp;
   const std::vector<FdbEntry> secondary_addresses = context.netlink.list_secondary_addresses();
   for (const VxlanNetwork& network : networks) {
     NetworkCheck check(context, network, problems);
     check.check_bridge();
     check.check_upper_devices(secondary_addresses);
-    check.check_tunnel();
+    check.check_tunnel(host_dscp);
     check.check_guest_ports();
     check.check_remote_entries();
   }

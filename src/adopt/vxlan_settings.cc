@@ -12,10 +12,14 @@ namespace {
 // Debian 12's headers lack IFLA_VXLAN_LOCALBYPASS and IFLA_VXLAN_RESERVED_BITS.
 constexpr uint16_t kLocalBypass = 31;
 constexpr uint16_t kReservedBits = 33;
-constexpr uint64_t kOverlayTimeToLive = 64;
+/// The value of IFLA_VXLAN_TOS for `tos inherit`.
+constexpr uint64_t kInheritedTos = 1;
 
-/// Settings that the inventory replaces, that other checks cover, or that no peer depends on.
-constexpr std::array<uint16_t, 16> kAcceptedTypes = {IFLA_VXLAN_ID,
+/// Settings that overlayd preserves, that the inventory replaces, that other checks cover, or that
+/// no peer depends on.
+constexpr std::array<uint16_t, 18> kAcceptedTypes = {IFLA_VXLAN_ID,
+                                                     IFLA_VXLAN_TTL,
+                                                     IFLA_VXLAN_PROXY,
                                                      IFLA_VXLAN_GROUP,
                                                      IFLA_VXLAN_LINK,
                                                      IFLA_VXLAN_LOCAL,
@@ -32,30 +36,20 @@ constexpr std::array<uint16_t, 16> kAcceptedTypes = {IFLA_VXLAN_ID,
                                                      kLocalBypass,
                                                      kReservedBits};
 
-UnsupportedSetting describe_setting(uint16_t type, uint64_t value) {
-  constexpr std::string_view kTimeToLive =
-      "packets would have a TTL of 64, which changes only how many routers they can pass";
+UnsupportedSetting describe_setting(uint16_t type) {
   switch (type) {
-    case IFLA_VXLAN_TTL:
-      return {fmt::format("ttl {}", value), kTimeToLive};
     case IFLA_VXLAN_TTL_INHERIT:
-      return {"ttl inherit", kTimeToLive};
+      return {"ttl inherit",
+              "packets would have a TTL of 64, which changes only how many routers they can pass"};
     case IFLA_VXLAN_TOS:
-      if (value == 1) {
-        return {"tos inherit",
-                "packets would lose their guests' DSCP, unless overlayd's dscp_classes lists the "
-                "underlay's values"};
-      }
-      return {fmt::format("tos {:#x}", value),
-              "packets would lose that DSCP, and so their class in the underlay"};
+      return {
+          "tos inherit",
+          "packets would lose their guests' DSCP; list the values that the underlay tells apart "
+          "in overlayd's configuration, as in `dscp_classes = [8, 10, 18, 26, 34, 46]`"};
     case IFLA_VXLAN_PORT_RANGE:
       return {"srcport",
               "packets would have source ports from 61440, and a firewall that expects the range "
               "would drop them"};
-    case IFLA_VXLAN_PROXY:
-      return {"proxy",
-              "nothing would answer the guests' ARP and neighbor solicitations for VMs on "
-              "unmanaged hosts, which would become unreachable"};
     case IFLA_VXLAN_RSC:
       return {"rsc", "packets would go to their router instead of directly to their destination"};
     case IFLA_VXLAN_GROUP6:
@@ -85,8 +79,8 @@ std::vector<UnsupportedSetting> list_unsupported_settings(const bridge::Attribut
     // An attribute without a payload is a flag that is set.
     const bool is_zero = !payload.empty() && payload.find_first_not_of('\0') == std::string::npos;
     if (!is_zero && std::ranges::count(kAcceptedTypes, type) == 0 &&
-        (type != IFLA_VXLAN_TTL || value != kOverlayTimeToLive)) {
-      unsupported.push_back(describe_setting(type, value));
+        (type != IFLA_VXLAN_TOS || value == kInheritedTos)) {
+      unsupported.push_back(describe_setting(type));
     }
   }
   return unsupported;

@@ -182,6 +182,7 @@ std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
   awaited_entries_.clear();
   problems_ = list_layout_problems(links);
   std::vector<VxlanNetwork> vxlan_networks = find_vxlan_networks(links, fdb_entries);
+  tunnel_table_.update_table(steering_, vxlan_networks);
   count_running_vms(links);
   if (steering_.get_owner() == kOwnerDaemon) {
     add_bridges_without_tunnel(links, networks, vxlan_networks);

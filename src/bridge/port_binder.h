@@ -12,6 +12,7 @@
 #include "bridge/port_identity.h"
 #include "bridge/steering.h"
 #include "bridge/tunnel_settings.h"
+#include "bridge/tunnel_table.h"
 #include "bridge/vxlan_network.h"
 #include "datapath/policy.h"
 #include "io/bridge_port_filter.h"
@@ -143,6 +144,7 @@ class PortBinder {
   std::set<std::pair<int, uint64_t>> pinned_entries_;
   /// By slot.
   std::map<uint32_t, uint64_t> awaited_claims_;
+  TunnelTable tunnel_table_;
 
   /// These belong to one call of bind_ports().
   std::map<int, SteeringDevice> devices_;

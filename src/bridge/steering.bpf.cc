@@ -24,6 +24,7 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
   }
   switch (device->role) {
     case kRoleUplink:
+      readdress_group_packet(skb, *state);
       return receive_from_uplink(skb, *state, *device);
     case kRoleGuest:
       return receive_from_guest(skb, *state, *device);
@@ -33,6 +34,7 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       if (get_admitted_verdict(skb) != 0) {
         return deliver_admitted_frame(skb, *state, *device);
       }
+      accept_proxy_reply(skb, *state, *device);
       save_tc_index(skb);
       return check_decapsulated_frame(skb, *state);
     case kRoleBridge:

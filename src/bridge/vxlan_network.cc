@@ -77,7 +77,13 @@ std::vector<std::string> list_layout_problems(std::span<const Link> links) {
     const Link* other = find_link_if(links, [&](const Link& port) {
       return port.vxlan && port.master_ifindex == link.master_ifindex && &port != &link;
     });
-    if (link.settings.get_integer(IFLA_VXLAN_COLLECT_METADATA) != 0) {
+    if (const Link* master = find_link(links, link.master_ifindex);
+        master != nullptr && master->kind == "openvswitch") {
+      problems.push_back(
+          fmt::format("VXLAN device {} belongs to Open vSwitch, which is not supported; expected a "
+                      "Linux bridge",
+                      link.name));
+    } else if (link.settings.get_integer(IFLA_VXLAN_COLLECT_METADATA) != 0) {
       problems.push_back(fmt::format(
           "VXLAN device {} uses external mode; expected one fixed VNI per device", link.name));
     } else if (find_bridge(links, link) == nullptr) {

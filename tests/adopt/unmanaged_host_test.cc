@@ -346,13 +346,28 @@ TEST_F(UnmanagedHostTest, TakeOverNamesTheTrafficThatItWouldCutOff) {
 }
 
 TEST_F(UnmanagedHostTest, TakeOverNamesEachVxlanSettingThatItWouldNotPreserve) {
-  for (const std::string setting : {"tos inherit", "tos 0x28", "ttl 8", "ttl inherit", "remcsumtx",
-                                    "remcsumrx", "gbp", "proxy", "rsc", "srcport 1000 2000"}) {
+  for (const std::string setting : {"tos inherit", "ttl inherit", "remcsumtx", "remcsumrx", "gbp",
+                                    "rsc", "srcport 1000 2000"}) {
     run_shell("ip link delete vx7; ip link add vx7 master br7 type vxlan id 7 dstport 4789 " +
               setting);
     const std::string name = setting.starts_with("srcport") ? "srcport" : setting;
     EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("vx7 has " + name)));
   }
+}
+
+TEST_F(UnmanagedHostTest, TakeOverAcceptsTheVxlanSettingsThatItPreserves) {
+  for (const std::string setting : {"tos 0x28", "ttl 8", "proxy", "group 239.0.0.7 dev uplink"}) {
+    run_shell("ip link delete vx7; ip link add vx7 master br7 type vxlan id 7 dstport 4789 " +
+              setting);
+    EXPECT_THAT(list_problems(), IsEmpty());
+  }
+}
+
+TEST_F(UnmanagedHostTest, TakeOverNamesATosThatNotAllDevicesHave) {
+  run_shell(R"(
+    ip link add br8 type bridge
+    ip link add vx8 master br8 mtu 1450 type vxlan id 8 dstport 4789 tos 0x28)");
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("vx8 has tos 0x28")));
 }
 
 TEST_F(UnmanagedHostTest, TakeOverAcceptsTosInheritIfTheDaemonHasDscpClasses) {

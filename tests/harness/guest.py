@@ -23,12 +23,12 @@ class Guest:
     """`port` is its device on the host, and `bridge_port` the port of its network's bridge. They
     differ behind a firewall bridge."""
 
-    def __init__(self, host, vni, name=None, mac=None):
+    def __init__(self, host, vni, name=None, mac=None, layout=None):
         self.host, self.vni = host, vni
         self.index = next(host.fleet.guest_indexes)
         self.name = name or f"vm{self.index}"
         self.mac = mac or f"52:54:00:00:{self.index >> 8:02x}:{self.index & 255:02x}"
-        self.layout = host.fleet.layout
+        self.layout = layout or host.fleet.layout
         self.port = f"vnet{self.index}"
         self.bridge_port = f"fwpr{self.index}" if self.layout.has_firewall_bridges else self.port
         host.fleet.guests.append(self)

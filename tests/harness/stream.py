@@ -170,11 +170,12 @@ class FrameStream(Stream):
             time.sleep(self._interval_s)
 
     def _receive(self):
-        while select.select([self._input], [], [], 0.05)[0] or self._is_receiving:
+        while self._is_receiving:
+            select.select([self._input], [], [], 0.05)
             with contextlib.suppress(BlockingIOError):
-                frame = os.read(self._input, 65536)
-                if frame.startswith(self._header):
-                    self._record_frame(frame)
+                while frame := os.read(self._input, 65536):
+                    if frame.startswith(self._header):
+                        self._record_frame(frame)
 
     def _record_frame(self, frame):
         (number,) = struct.unpack_from("!I", frame, len(self._header))

@@ -3,6 +3,7 @@
 
 #include "bridge/classifier/frames.h"
 #include "bridge/classifier/owner_change.h"
+#include "bridge/classifier/tunnel_features.h"
 #include "bridge/fast_path/transmit.h"
 #include "wire/directed_copy.h"
 #include "wire/owner_change_frame.h"
@@ -163,6 +164,7 @@ inline int send_to_tunnel(__sk_buff* skb, State& state, const SteeringDevice* or
   if (bool is_held = false; select_sender(skb, state, *origin, is_held) == kOwnerKernel) {
     return is_held ? kDrop : kContinue;
   }
+  copy_request_to_proxy(skb, *origin);
   if (const FastPathMode mode = get_port_mode(origin->slot);
       mode != kSlowPath && !is_bypassing(mode)) {
     if (const int action = transmit_frame(skb, state, origin->vni, *source, kSentByBridge);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bridge/classifier/owner_change.h"
+#include "bridge/classifier/tunnel_features.h"
 #include "bridge/fast_path/receive_admission.h"
 #include "wire/arrival_phase.h"
 
@@ -73,7 +74,7 @@ inline int send_to_kernel(__sk_buff* skb) {
 }
 
 /// For the ingress of a VXLAN device. While overlayd is the owner, the device still gets the
-/// packets for a multicast group or for another address of the host, and all while overlayd is
+/// packets for another address of the host, and all while overlayd is
 /// down. No rule has been applied to those.
 inline int check_decapsulated_frame(__sk_buff* skb, State& state) {
   if (skb->tc_index == kVerdictKernel) {
@@ -91,10 +92,6 @@ inline int check_decapsulated_frame(__sk_buff* skb, State& state) {
 
 /// A value of detour_map. The others are the segmenter's marks, and 0 for no detour.
 inline constexpr uint32_t kHoldDetour = 1;
-
-inline uint64_t make_datagram_key(const uint8_t* ip) {
-  return uint64_t{load_big_endian<Ipv4Address>(ip + 12)} << 16 | load_big_endian<uint16_t>(ip + 4);
-}
 
 inline void record_detour(const uint8_t* ip, uint32_t detour) {
   if ((load_big_endian<uint16_t>(ip + 6) & kMoreFragments) != 0) {

@@ -96,25 +96,31 @@ void KernelSender::leave_tables() {
 }
 
 void KernelSender::write_settings() {
-  if (context_.config.worker_index != 0) {
-    return;
-  }
+  // Every worker writes the same values, because any other may be idle.
+  outer_settings_ = wire::get_outer_settings();
   TransmitSettings& settings = shared_->settings;
   const wire::DscpClasses& classes = context_.config.dscp_classes;
   settings.host_address = context_.config.address;
-  settings.time_to_live = wire::Ipv4Header().time_to_live;
+  settings.time_to_live = outer_settings_.get_time_to_live();
   for (const wire::Format format : wire::kFormats) {
     settings.udp_ports[format] = wire::get_udp_port(format);
   }
   for (uint8_t index = 0; index < wire::kLaneCount; ++index) {
-    settings.traffic_classes[index] = classes.get_port_dscp(index) << 2;
+    settings.traffic_classes[index] = outer_settings_.apply_dscp(classes.get_port_dscp(index) << 2);
     for (size_t dscp = 0; dscp < std::size(settings.lanes); ++dscp) {
       settings.lanes[dscp][index] = classes.empty() ? index : classes.apply_to_hash(index, dscp);
     }
   }
 }
 
+void KernelSender::follow_outer_settings() {
+  if (shared_ != nullptr && outer_settings_ != wire::get_outer_settings()) {
+    write_settings();
+  }
+}
+
 void KernelSender::on_frame_sent(Vm& source, const Vm& destination) {
+  follow_outer_settings();
   auto route = routes_.find({destination.key, source.key.mac});
   if (route == routes_.end() && (route = add_route(source, destination)) == routes_.end()) {
     return;
@@ -334,6 +340,7 @@ void KernelSender::collect_counts() {
 }
 
 void KernelSender::run_timers() {
+  follow_outer_settings();
   if (context_.now < poll_at_) {
     return;
   }

@@ -15,6 +15,7 @@
 #include "datapath/adopted/kernel_source.h"
 #include "datapath/adopted/packet_ring_reader.h"
 #include "datapath/vm_key.h"
+#include "wire/outer_settings.h"
 
 namespace overlay::datapath {
 
@@ -74,6 +75,7 @@ class KernelSender final : public SendOffload {
   using Routes = absl::btree_map<RouteId, Route>;
 
   void write_settings();
+  void follow_outer_settings();
   /// Returns the end of `routes_` if a table is full.
   Routes::iterator add_route(Vm& source, const Vm& destination);
   Routes::iterator remove_route(Routes::iterator route);
@@ -87,6 +89,8 @@ class KernelSender final : public SendOffload {
   const Uplink& uplink_;
   const Tables& tables_;
   std::shared_ptr<TransmitTables> shared_;
+  /// Those that `shared_` has.
+  wire::OuterSettings outer_settings_;
   absl::flat_hash_map<wire::Ipv4Address, std::unique_ptr<KernelLanes>> peers_;
   /// Those with routes.
   std::vector<KernelLanes*> published_peers_;

@@ -10,6 +10,7 @@
 #include "io/socket_option.h"
 #include "io/udp/socket.h"
 #include "wire/headers.h"
+#include "wire/outer_settings.h"
 #include "wire/udp_port.h"
 
 namespace overlay::io::udp {
@@ -159,8 +160,12 @@ mmsghdr Sender::build_message(Packets packets, Slot& slot, iovec* vectors) {
     *vectors++ = {const_cast<uint8_t*>(packet->header.data()), packet->header_size};
     *vectors++ = {const_cast<uint8_t*>(packet->body.data()), packet->body.size()};
   }
-  if (first.traffic_class != 0) {
-    append_control<int>(message, IPPROTO_IP, IP_TOS, first.traffic_class);
+  const wire::OuterSettings settings = wire::get_outer_settings();
+  if (const uint8_t traffic_class = settings.apply_dscp(first.traffic_class); traffic_class != 0) {
+    append_control<int>(message, IPPROTO_IP, IP_TOS, traffic_class);
+  }
+  if (settings.time_to_live != 0) {
+    append_control<int>(message, IPPROTO_IP, IP_TTL, settings.time_to_live);
   }
   if (packets.size() > 1) {
     append_control<uint16_t>(message, IPPROTO_UDP, UDP_SEGMENT, get_payload_size(first));
@@ -181,12 +186,14 @@ size_t Sender::send_separately(int socket, Packets packets) {
 
 bool Sender::send_raw(const LaneSocket& lane, const OutboundPacket& packet) const {
   std::vector<uint8_t> bytes(wire::kOuterHeaderSize + get_payload_size(packet));
-  wire::write_ipv4_header(
-      bytes.data(), {.source = address_,
-                     .destination = packet.destination,
-                     .total_size = static_cast<uint16_t>(bytes.size()),
-                     .traffic_class = packet.traffic_class,
-                     .fragment_field = packet.is_unleased ? uint16_t{0} : wire::kDontFragment});
+  const wire::OuterSettings settings = wire::get_outer_settings();
+  wire::write_ipv4_header(bytes.data(),
+                          {.source = address_,
+                           .destination = packet.destination,
+                           .total_size = static_cast<uint16_t>(bytes.size()),
+                           .traffic_class = settings.apply_dscp(packet.traffic_class),
+                           .fragment_field = packet.is_unleased ? uint16_t{0} : wire::kDontFragment,
+                           .time_to_live = settings.get_time_to_live()});
   const wire::MutableBytes datagram = std::span(bytes).subspan(wire::kIpv4HeaderSize);
   uint8_t* payload = wire::write_udp_header(
       datagram.data(), lane.port, wire::get_udp_port(packet.format), get_payload_size(packet));

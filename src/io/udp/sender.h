@@ -35,7 +35,7 @@ class Sender {
   struct Slot {
     Packets packets;
     sockaddr_in destination;
-    alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(int))> control;
+    alignas(cmsghdr) std::array<char, 3 * CMSG_SPACE(sizeof(int))> control;
   };
 
   size_t send_lane(Packets packets);

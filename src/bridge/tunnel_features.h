@@ -1,0 +1,19 @@
+// What the classifier does in place of a VXLAN device's `group` and `proxy`.
+#pragma once
+
+#include <cstdint>
+
+#include "wire/bytes.h"
+
+namespace overlay::bridge {
+
+/// A value of feature_map, whose keys are VNIs. A network with neither feature has no entry.
+struct TunnelFeatures {
+  /// The multicast group whose packets are for this host, or 0.
+  wire::Ipv4Address group_address;
+  uint32_t has_proxy;
+
+  bool operator==(const TunnelFeatures&) const = default;
+};
+
+}  // namespace overlay::bridge

@@ -1,0 +1,3 @@
+include(../harness/fleet_tests.cmake)
+add_fleet_tests(platforms test_layouts.py)
+add_fleet_tests(platforms test_settings.py)
