@@ -8,6 +8,7 @@
 
 #include "adopt/host_view.h"
 #include "adopt/port_discovery.h"
+#include "adopt/underlay_check.h"
 #include "common/address.h"
 #include "common/toml_reader.h"
 #include "inventory/validation.h"
@@ -25,7 +26,8 @@ auto& find_or_add_entry(Entries& entries, Predicate predicate) {
   return found != entries.end() ? *found : *entries.Add();
 }
 
-uint32_t select_address(const ImportOptions& options, std::span<const VxlanNetwork> networks) {
+uint32_t select_address(const ImportOptions& options, std::span<const Link> links,
+                        std::span<const VxlanNetwork> networks) {
   if (options.address) {
     return *options.address;
   }
@@ -37,10 +39,11 @@ uint32_t select_address(const ImportOptions& options, std::span<const VxlanNetwo
   }
   std::set<uint32_t> addresses;
   for (const VxlanNetwork& network : networks) {
-    addresses.insert(network.local_address);
+    addresses.insert(find_source_address(network, links));
   }
-  if (addresses.size() != 1 || addresses.contains(0)) {
-    throw InputError("the VXLAN devices do not name one common local address; pass --address");
+  addresses.erase(0);
+  if (addresses.size() != 1) {
+    throw InputError("the VXLAN devices do not send from one common IPv4 address; pass --address");
   }
   return *addresses.begin();
 }
@@ -153,7 +156,7 @@ void import_host(const ImportOptions& options, std::span<const Link> links,
       throw InputError(fmt::format("--mac {}: no such device", given.first));
     }
   }
-  const uint32_t address = select_address(options, networks);
+  const uint32_t address = select_address(options, links, networks);
   const uint32_t mtu = get_address_holder(links, address).mtu;
   schema::Host& host = find_or_add_entry(
       *inventory.mutable_hosts(), [&](auto& entry) { return entry.name() == options.host_name; });

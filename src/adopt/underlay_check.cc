@@ -49,6 +49,23 @@ uint32_t find_other_route_source(const HostView& view, int ifindex) {
 
 }  // namespace
 
+uint32_t find_source_address(const VxlanNetwork& network, std::span<const Link> links) {
+  if (network.local_address != 0) {
+    return network.local_address;
+  }
+  const auto ifindex = static_cast<int>(network.vxlan_device.settings.get_integer(IFLA_VXLAN_LINK));
+  if (const Link* lower = bridge::find_link(links, ifindex);
+      lower != nullptr && lower->addresses.size() == 1) {
+    return lower->addresses.front();
+  }
+  const auto entry = std::ranges::find_if(network.fdb_entries, [](const FdbEntry& candidate) {
+    return candidate.remote_address.value_or(0) != 0;
+  });
+  return entry != network.fdb_entries.end()
+             ? get_route_source(entry->remote_address.value_or(0), ifindex)
+             : 0;
+}
+
 std::vector<std::string> list_ipsec_problems(const HostView& view) {
   const auto policies = io::IpsecPolicies::read_from_kernel();
   for (const uint32_t peer : view.fleet_addresses) {

@@ -10,6 +10,9 @@
 
 namespace overlay::adopt {
 
+/// Returns the address from which the network's VXLAN device sends, or 0 if nothing tells.
+uint32_t find_source_address(const VxlanNetwork& network, std::span<const Link> links);
+
 std::vector<std::string> list_ipsec_problems(const HostView& view);
 
 /// Samples the arriving VXLAN packets of `networks` for 250 ms. overlayd accepts only those from

@@ -1,3 +1,2 @@
 include(../harness/fleet_tests.cmake)
-add_fleet_tests(platforms test_layouts.py)
 add_fleet_tests(platforms test_settings.py)

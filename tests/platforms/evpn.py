@@ -9,7 +9,10 @@ from harness import Layout, Underlay, wait_until
 from harness.underlay import CONTROLLER_ADDRESS
 
 UPLINKS = ("eth0", "eth1")
-ROUTER_SETTINGS = "net.ipv4.fib_multipath_hash_policy=1 net.ipv4.conf.all.rp_filter=0"
+ROUTER_SETTINGS = (
+    "net.ipv4.fib_multipath_hash_policy=1 net.ipv4.conf.all.rp_filter=0 "
+    "net.ipv6.conf.default.accept_dad=0"
+)
 
 
 class BgpUnderlay(Underlay):
@@ -21,13 +24,13 @@ class BgpUnderlay(Underlay):
         super().__init__(fleet, mtu)
         self.links = []
         self.run_shell(
-            f"sysctl -qw net.ipv4.ip_forward=1 {ROUTER_SETTINGS} net.ipv6.conf.default.accept_dad=0;"
+            f"sysctl -qw net.ipv4.ip_forward=1 {ROUTER_SETTINGS};"
             f"ip address add {CONTROLLER_ADDRESS}/32 dev lo"
         )
 
     def connect_host(self, host):
         host.run_shell(
-            f"sysctl -qw {ROUTER_SETTINGS} net.ipv6.conf.default.accept_dad=0;"
+            f"sysctl -qw {ROUTER_SETTINGS};"
             f"ip address add {host.address}/32 dev lo"
         )
         self.links += [self.create_link(host, uplink) for uplink in UPLINKS]

@@ -1,4 +1,4 @@
-"""Each platform goes from kernel VXLAN to `finalize` with its own defaults, under real TCP, while its
+"""Each platform goes from kernel VXLAN to `finalize` with its defaults, under real TCP, while its
 cloud creates, migrates and deletes VMs."""
 
 import itertools
@@ -40,7 +40,7 @@ class OpenNebula(CloudStack):
 
 
 class Incus(CloudStack):
-    """The tunnels of driver_bridge.go, on a bridge without addresses. Its ports have random ones."""
+    """The tunnels of driver_bridge.go, on a bridge without addresses. Ports have random MACs."""
 
     layout = Layout(
         bridge_name="incusbr{vni}",

@@ -7,11 +7,12 @@ from harness import (FrameStream, Layout, LinuxGuest, SwitchedUnderlay, TapGuest
                      wait_until)
 from harness.guest import BROADCAST_MAC
 
+MANAGEMENT_VNI = b"\xff\xff\xff"
 GROUP_LAYOUT = Layout(vxlan_options="group {group} dev eth0", has_static_peers=False)
 
 
 def read_outer_headers(host, source, packet_count=200):
-    """Returns the (UDP port, TTL, DSCP) of the next tunnel packets that `host` gets from `source`."""
+    """Returns the (UDP port, TTL, DSCP) of the next tenant packets from `source` to `host`."""
     with host.enter_namespace():
         capture = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
         capture.bind(("eth0", 3))
@@ -20,7 +21,8 @@ def read_outer_headers(host, source, packet_count=200):
     with capture:
         while len(headers) < packet_count:
             packet = capture.recv(64)
-            if packet[9] == socket.IPPROTO_UDP and packet[12:16] == socket.inet_aton(source.address):
+            if (packet[9] == socket.IPPROTO_UDP and packet[32:35] != MANAGEMENT_VNI
+                    and packet[12:16] == socket.inet_aton(source.address)):
                 headers.append((*struct.unpack_from("!H", packet, 22), packet[8], packet[1] >> 2))
     return set(headers)
 
