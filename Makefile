@@ -9,8 +9,8 @@ CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache $(CMAKE_OPT
 TEST_JOBS ?= $(shell echo $$(($(JOBS) < 12 ? $(JOBS) : 12)))
 CTEST = ctest --output-on-failure --no-tests=error --parallel $(TEST_JOBS)
 
-.PHONY: all build clean configure demo dependencies format fuzz lint test test-asan test-isolation \
-  test-regression test-third-format test-tsan test-upgrades
+.PHONY: all build build-asan build-tsan clean configure demo dependencies format fuzz lint test \
+  test-asan test-isolation test-regression test-third-format test-tsan test-upgrades
 
 all: build
 
@@ -54,12 +54,14 @@ test-third-format: build
 	$(CTEST) --test-dir $(BUILD_DIRECTORY) --build-config Extended --tests-regex second_cutover
 
 # The unit tests under sanitizers, each in a build directory of its own.
-test-asan: SANITIZERS = address,undefined
-test-tsan: SANITIZERS = thread
-test-asan test-tsan: test-%:
+build-asan: SANITIZERS = address,undefined
+build-tsan: SANITIZERS = thread
+build-asan build-tsan: build-%:
 	scripts/install-dependencies build lab test
 	$(CONFIGURE) -B $(BUILD_DIRECTORY)-$* -DOVERLAY_SANITIZE=$(SANITIZERS) -DCMAKE_CXX_FLAGS=-O1 -DCMAKE_BUILD_TYPE=None
 	cmake --build $(BUILD_DIRECTORY)-$* --parallel $(JOBS) --target $$(scripts/list-targets $(BUILD_DIRECTORY)-$* unit-tests)
+
+test-asan test-tsan: test-%: build-%
 	$(CTEST) --test-dir $(BUILD_DIRECTORY)-$* --label-regex unit
 
 fuzz:
