@@ -8,6 +8,7 @@
 #include "lab/traffic/record_file.h"
 #include "lab/traffic/sequence_set.h"
 #include "lab/traffic/test_header.h"
+#include "wire/format.h"
 
 namespace overlay::check {
 namespace {
@@ -306,7 +307,14 @@ class WireRecorder::Implementation {
     if (packet.is_numbered) {
       record_numbered_packet(path, time);
     }
-    const TrackKey key = {path,
+    // Linux gives each flow its own source port, so 400 hosts would leave 20 million tracks. The
+    // port of a delivered packet matters only beside a path with a smaller MTU.
+    PathKey recorded_path = path;
+    if (outcome == WireOutcome::kDelivered && !path.is_geneve &&
+        path.source_port < wire::kFirstLanePort && mtu_spans_.empty()) {
+      recorded_path.source_port = 0;
+    }
+    const TrackKey key = {recorded_path,
                           header ? header->channel : 0,
                           packet.vni,
                           outcome,

@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "adopt/daemon_client.h"
-#include "adopt/path_spread.h"
 #include "adopt/refusal_error.h"
+#include "io/probe/spread_meter.h"
 
 namespace overlay::adopt {
 namespace {
@@ -47,17 +47,17 @@ void prepare_change(AdminChannel& channel) {
 
 void start_change(AdminChannel& channel, const OwnerChangeOptions& options, bool is_hand_back) {
   OwnerChangeRequest step;
+  daemon::admin::PathSurveyRequest& survey = *step.mutable_measure();
+  if (options.path_delay_spread) {
+    survey.set_known_spread_us(options.path_delay_spread->count());
+  }
+  const daemon::admin::Response response = call_daemon(channel, step);
+  for (const std::string& warning : response.problems()) {
+    spdlog::warn("{}", warning);
+  }
   daemon::admin::OwnerChangePlan& plan = *step.mutable_start();
   plan.set_is_hand_back(is_hand_back);
   plan.set_is_forced(options.is_forced);
-  for (const auto& [peer, paths] :
-       measure_peer_paths(options.host_address, options.peers, options.path_delay_spread)) {
-    auto& message = (*plan.mutable_peers())[peer];
-    message.set_answers_echo(paths.answers_echo);
-    if (paths.spread) {
-      message.set_spread_us(std::chrono::ceil<std::chrono::microseconds>(*paths.spread).count());
-    }
-  }
   call_daemon(channel, step);
 }
 
@@ -81,9 +81,17 @@ std::optional<AdminChannel> connect_if_running(const OwnerChangeOptions& options
 /// No process holds frames, so the owner changes only after the last packets have arrived.
 void wait_for_stopped_daemon(const OwnerChangeOptions& options) {
   const protocol::Time stop_time = std::chrono::steady_clock::now();
+  const protocol::Time deadline = stop_time + protocol::kMaxPacketLifetime;
+  io::SpreadMeter meter(options.host_address, options.path_delay_spread);
+  std::ranges::for_each(options.peers, [&](uint32_t peer) { meter.add_peer(peer); });
+  while (!meter.is_idle()) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return;
+    }
+    meter.run_step(1ms);
+  }
   protocol::Duration delay{};
-  for (const auto& [peer, paths] :
-       measure_peer_paths(options.host_address, options.peers, options.path_delay_spread)) {
+  for (const auto& [peer, paths] : meter.get_results()) {
     delay = std::max(delay, paths.spread.value_or(protocol::kMaxPacketLifetime));
   }
   std::this_thread::sleep_until(stop_time + delay);

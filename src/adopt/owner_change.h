@@ -1,4 +1,4 @@
-// The command's part in an owner change: it measures the paths, and overlayd does the rest
+// The command's part in an owner change, which overlayd carries out
 // (bridge/owner_change.h). Failures throw std::runtime_error.
 #pragma once
 

@@ -30,6 +30,26 @@ constexpr uint64_t kFrameOverheadBytes = 256;
 /// Replies are read between this many peers, so that no spread begins late.
 constexpr int kPeerBatchSize = 16;
 
+/// Returns the peers that have an address in `current` which they lack in `earlier`.
+PeerSet list_changed_peers(const PeersByNetwork& earlier, const PeersByNetwork& current) {
+  PeerSet peers;
+  const NetworkPeers no_network;
+  for (const auto& [vni, network] : current) {
+    const NetworkPeers& earlier_network = earlier.contains(vni) ? earlier.at(vni) : no_network;
+    for (const auto& [mac, hosts] : network.hosts_by_mac) {
+      const auto entry = earlier_network.hosts_by_mac.find(mac);
+      if (entry == earlier_network.hosts_by_mac.end() || entry->second != hosts) {
+        peers.insert(hosts.begin(), hosts.end());
+      }
+    }
+    // A gateway gets the frames for every address that the network has lost.
+    if (network != earlier_network) {
+      peers.insert(network.gateway_hosts.begin(), network.gateway_hosts.end());
+    }
+  }
+  return peers;
+}
+
 }  // namespace
 
 void FlushProgress::report_peer(wire::Ipv4Address peer, Time last_packet_time) {
@@ -90,10 +110,18 @@ void OwnerChange::add_clsact_qdisc(int ifindex) {
   add_clsact_qdisc_without_loss(netlink_, steering_, hold_, ifindex);
 }
 
+void OwnerChange::measure_paths(std::optional<Duration> known_spread,
+                                std::function<void(const std::string&)> on_finished) {
+  survey_.reset();
+  meter_ = std::make_shared<io::SpreadMeter>(steering_.get_state().host_address, known_spread);
+  survey_.emplace(destinations_, observed_since_, meter_, std::move(on_finished));
+}
+
 void OwnerChange::update_networks(const PeersByNetwork& networks) {
+  survey_.reset();
   if (networks != networks_) {
+    changed_peers_.merge(list_changed_peers(networks_, networks));
     networks_ = networks;
-    have_networks_changed_ = true;
     destinations_.set_networks(networks);
     schedule_ = std::make_shared<datapath::ReleaseSchedule>(destinations_.list_peers());
   }
@@ -102,8 +130,13 @@ void OwnerChange::update_networks(const PeersByNetwork& networks) {
 void OwnerChange::start(Plan plan, Callbacks callbacks) {
   plan_ = std::move(plan);
   callbacks_ = std::move(callbacks);
+  survey_.reset();
+  if (meter_) {
+    plan_.peers.insert(meter_->get_results().begin(), meter_->get_results().end());
+  }
   for (const wire::Ipv4Address peer : destinations_.list_peers()) {
-    peers_.emplace(peer, Peer{protocol::OwnerDrain(plan_.peers[peer])});
+    const bool is_measured = !meter_ || plan_.peers.contains(peer);
+    peers_.emplace(peer, Peer{protocol::OwnerDrain(plan_.peers[peer]), is_measured});
   }
   thread_ = std::jthread([this](const std::stop_token& stop) { run_change(stop); });
 }
@@ -111,7 +144,9 @@ void OwnerChange::start(Plan plan, Callbacks callbacks) {
 void OwnerChange::check_capacity() const {
   Duration longest_hold{};
   for (const auto& [address, peer] : peers_) {
-    longest_hold = std::max(longest_hold, peer.drain.get_expected_duration());
+    if (peer.is_measured) {
+      longest_hold = std::max(longest_hold, peer.drain.get_expected_duration());
+    }
   }
   std::this_thread::sleep_until(observed_since_ + longest_hold / kObservationDivisor);
   const std::chrono::duration<double> observed_duration = Clock::now() - observed_since_;
@@ -183,7 +218,7 @@ void OwnerChange::advance_drain(wire::Ipv4Address address, Peer& peer, Time now)
     std::optional<Time> last_packet_time = std::min(traffic.last_frame_time, now);
     if (is_hand_back()) {
       last_packet_time = now < flush_deadline_ ? flush_->find_last_packet_time(address) : now;
-    } else if (have_networks_changed_) {
+    } else if (changed_peers_.contains(address)) {
       last_packet_time = now;
     }
     if (!last_packet_time) {
@@ -193,13 +228,25 @@ void OwnerChange::advance_drain(wire::Ipv4Address address, Peer& peer, Time now)
     peer.drain.on_flushed(std::max(*last_packet_time, observed_since_),
                           /*is_idle=*/*last_packet_time < observed_since_, now);
   }
+  const bool is_waiting =
+      peer.is_measured || destinations_.get_traffic(address).last_frame_time >= closed_at_;
+  if (is_waiting && !peer.is_measured && !peer.drain.is_drained(now)) {
+    meter_->add_peer(address);
+    if (const auto result = meter_->get_results().find(address);
+        result != meter_->get_results().end()) {
+      peer.is_measured = true;
+      peer.drain.on_measured(result->second, now);
+    }
+  }
   if (peer.drain.poll_echo(now)) {
     prober_.send_request(address);
   }
   if (peer.drain.is_drained(now)) {
     peer.is_drained = true;
     schedule_->set_drain_time(address, now);
-    result_.hold_duration = std::max(result_.hold_duration, now - changed_at_);
+    if (is_waiting) {
+      result_.hold_duration = std::max(result_.hold_duration, now - changed_at_);
+    }
     if (!is_hand_back()) {
       const uint64_t count =
           destinations_.get_traffic(address).frame_count - peer.earlier_frame_count;
@@ -223,6 +270,9 @@ bool OwnerChange::advance_release(wire::Ipv4Address address, const Peer& peer, T
 }
 
 bool OwnerChange::advance_peers() {
+  if (meter_ && !meter_->is_idle()) {
+    meter_->run_step(/*timeout=*/{});
+  }
   bool are_all_drained = true;
   int visited_count = 0;
   for (auto entry = peers_.begin(); entry != peers_.end(); ++visited_count) {

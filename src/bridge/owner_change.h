@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "bridge/packet_hold.h"
+#include "bridge/path_survey.h"
 #include "datapath/adopted/release_schedule.h"
 #include "io/probe/echo_prober.h"
 #include "protocol/adopted/owner_drain.h"
@@ -51,7 +52,7 @@ class OwnerChange {
  public:
   struct Plan {
     SteeringOwner new_owner = kOwnerKernel;
-    /// Measured after this object was created. A peer that it lacks counts as not measured.
+    /// In addition to the results of measure_paths().
     std::map<wire::Ipv4Address, protocol::PeerPaths> peers;
     /// Proceeds although the held frames may exceed the capacity.
     bool is_forced = false;
@@ -81,8 +82,11 @@ class OwnerChange {
   /// Waits for the drains of a started hand-back, but for no flush.
   ~OwnerChange();
 
-  /// These two are for the time before start().
+  /// These three are for the time before start().
   void add_clsact_qdisc(int ifindex);
+  /// See PathSurvey. The change measures a peer that was idle until then once it gets a frame.
+  void measure_paths(std::optional<protocol::Duration> known_spread,
+                     std::function<void(const std::string& warning)> on_finished);
   void update_networks(const PeersByNetwork& networks);
 
   /// The workers must follow the result from before the start of a take-over.
@@ -93,6 +97,7 @@ class OwnerChange {
  private:
   struct Peer {
     protocol::OwnerDrain drain;
+    bool is_measured = false;
     /// Destinations::Traffic::frame_count at the change.
     uint64_t earlier_frame_count = 0;
     bool is_drained = false;
@@ -124,8 +129,10 @@ class OwnerChange {
   std::shared_ptr<datapath::ReleaseSchedule> schedule_;
   /// The classifier has counted every frame from this time on.
   protocol::Time observed_since_;
-  /// The counts may be for other peers than the frames were.
-  bool have_networks_changed_ = false;
+  /// Their frames may have been counted for other peers.
+  PeerSet changed_peers_;
+  std::shared_ptr<io::SpreadMeter> meter_;
+  std::optional<PathSurvey> survey_;
   std::vector<int> attached_uplinks_;
 
   Plan plan_;

@@ -8,3 +8,6 @@ add_lab_tests(adopt test_commands.py)
 add_lab_tests(adopt test_bridges.py)
 add_lab_tests(adopt test_libvirt.py)
 add_lab_tests(adopt test_migration.py test_migration_delivers_the_frames_of_shared_addresses)
+
+include(../harness/fleet_tests.cmake)
+add_fleet_tests(adopt test_path_survey.py)

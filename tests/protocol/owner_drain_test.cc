@@ -35,6 +35,17 @@ TEST(OwnerDrain, ABusyPeerIsDrainedOneSpreadAfterItsFirstReply) {
   EXPECT_TRUE(drain.is_drained(kNow + 705ms));
 }
 
+TEST(OwnerDrain, AMeasurementAfterTheChangeReplacesThePacketLifetime) {
+  OwnerDrain drain({});
+  drain.on_flushed(kNow, /*is_idle=*/false, kNow);
+  EXPECT_FALSE(drain.poll_echo(kNow));
+  drain.on_measured(kMeasured, kNow + 10ms);
+  EXPECT_TRUE(drain.poll_echo(kNow + 10ms));
+  drain.on_echo_reply(kNow + 11ms);
+  EXPECT_FALSE(drain.is_drained(kNow + 15ms));
+  EXPECT_TRUE(drain.is_drained(kNow + 16ms));
+}
+
 TEST(OwnerDrain, TheMinimumCountsFromTheLastPacketAndNotFromTheReply) {
   OwnerDrain drain({.spread = 100us, .answers_echo = true});
   drain.on_flushed(kNow, /*is_idle=*/false, kNow);

@@ -53,6 +53,8 @@ void OwnerChangeServer::handle_request(const admin::OwnerChangeRequest& request,
     case admin::OwnerChangeRequest::kAddClsactQdisc:
       get_prepared_change(connection).add_clsact_qdisc(request.add_clsact_qdisc());
       break;
+    case admin::OwnerChangeRequest::kMeasure:
+      return measure_paths(request.measure(), connection);
     case admin::OwnerChangeRequest::kStart:
       return start_change(request.start(), connection);
     case admin::OwnerChangeRequest::kWait:
@@ -114,6 +116,24 @@ bridge::OwnerChange& OwnerChangeServer::get_prepared_change(
   return *change_;
 }
 
+void OwnerChangeServer::measure_paths(const admin::PathSurveyRequest& request,
+                                      const AdminConnection& connection) {
+  get_prepared_change(connection)
+      .measure_paths(request.has_known_spread_us()
+                         ? std::optional<protocol::Duration>(
+                               std::chrono::microseconds(request.known_spread_us()))
+                         : std::nullopt,
+                     [this, connection](const std::string& warning) {
+                       loop_.post_task([connection, warning] {
+                         admin::Response response;
+                         if (!warning.empty()) {
+                           response.add_problems(warning);
+                         }
+                         send_response(connection, response);
+                       });
+                     });
+}
+
 void OwnerChangeServer::start_change(const admin::OwnerChangePlan& request,
                                      const AdminConnection& connection) {
   bridge::OwnerChange& change = get_prepared_change(connection);
@@ -121,12 +141,6 @@ void OwnerChangeServer::start_change(const admin::OwnerChangePlan& request,
   bridge::OwnerChange::Plan plan = {
       .new_owner = request.is_hand_back() ? bridge::kOwnerKernel : bridge::kOwnerDaemon,
       .is_forced = request.is_forced()};
-  for (const auto& [address, paths] : request.peers()) {
-    plan.peers[address].answers_echo = paths.answers_echo();
-    if (paths.has_spread_us()) {
-      plan.peers[address].spread = std::chrono::microseconds(paths.spread_us());
-    }
-  }
   if (!request.is_hand_back()) {
     set_release_schedule(*host_.data_plane, change.get_schedule());
   }

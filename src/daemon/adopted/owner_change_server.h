@@ -30,6 +30,7 @@ class OwnerChangeServer {
   bridge::PeersByNetwork collect_peers() const;
   void prepare_change(const AdminConnection& connection);
   bridge::OwnerChange& get_prepared_change(const AdminConnection& connection) const;
+  void measure_paths(const admin::PathSurveyRequest& request, const AdminConnection& connection);
   void start_change(const admin::OwnerChangePlan& request, const AdminConnection& connection);
   /// Runs on the thread of the change.
   std::shared_ptr<bridge::FlushProgress> start_flush(const bridge::PeerSet& peers) const;

@@ -48,6 +48,12 @@ class OwnerDrain {
     }
   }
 
+  /// For a peer that was not measured before the change. Call after on_flushed().
+  void on_measured(const PeerPaths& paths, Time now) {
+    paths_ = paths;
+    on_flushed(min_drain_time_ - kMinDuration, /*is_idle=*/false, now);
+  }
+
   /// Returns true if an echo request is due.
   bool poll_echo(Time now) {
     if (now < next_echo_time_ || is_drained(now)) {
