@@ -97,10 +97,8 @@ void SpreadMeter::start_round(uint32_t peer) {
     send_probe(peer, kFirstSourcePort + index, measurement.sequence_number);
     receive_replies();
   }
-  if (!measurement.answers_echo) {
-    echo_prober_.send_request(peer);
-    measurement.echo_time = Clock::now();
-  }
+  echo_prober_.send_request(peer);
+  measurement.echo_time = Clock::now();
   last_probed_peer_ = peer;
   last_round_time_ = Clock::now();
   measurement.round_deadline = last_round_time_ + kReplyTimeout;
