@@ -19,3 +19,16 @@ It was not kept. A ring holds about 9 ms, so ordinary jitter would renew the lim
 flooding guests.
 
 **Fix:** a BPF program [divides the queue among networks](../receive-queue-shares.md) before packets enter it. The other tenant lost nothing in eight floods, in the last of which it sent 8,865 frames.
+
+**Without `loss_repair`:** `k14-xdp-overflow-drops-other-tenant-without-repair.py` fails in some runs, and the loss is not in the AF_XDP ring. A veth device with an XDP program has its own ring of 256 packets
+before that program, which overflows when the kernel's polling is late, as a NIC's does. A copy of the script counted the packets and bytes that the router offered to that device, and those that it took.
+The quiet tenant's packets are smaller than the flood's, so the bytes tell how many of the dropped packets were small.
+
+| Of 25 floods | The quiet tenant lost | The veth device dropped | Small packets among those |
+|---|---|---|---|
+| One | 58 | 351 | about 59 |
+| Another | 5 | 222 | about 6 |
+| A third, for comparison | 0 | 981 | 0 |
+
+The other 22 lost nothing, while the shares dropped 714,000 frames in all. With a `pfifo` qdisc on the router's device, which makes Linux 7.3 queue instead of drop, 12 floods lost nothing, but so did 12 without it.
+No program runs before that ring, so this is a [limit](../../docs/fairness.md) of the device. The script is unchanged.

@@ -17,4 +17,4 @@ passed between two ports from the same bridge, and a port that moved between two
 so the keeper has the time of the second port's move. No rule of such a kernel can be quicker.
 
 **Test:** `tests/regression/adoption/two-moved-ports-pass-flood.py`. `two-moved-ports-without-keeper.py` stops the keeper too, and is an expected failure on the development kernel.
-`moved-ports-pass-flood-on-debian.py` runs the first on Debian's.
+`moved-ports-pass-flood-on-debian.py` runs that on Debian's.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs two-moved-ports-pass-flood.py on Debian's kernel, whose rules can match a port's bridge."""
+"""Runs two-moved-ports-without-keeper.py on Debian's kernel, whose rules match a port's bridge."""
 
 import importlib
 
@@ -14,4 +14,4 @@ def adopt_with_clsact(_, host):
 
 run_on_debian_kernel()
 Fleet.adopt_hosts = adopt_with_clsact
-importlib.import_module("two-moved-ports-pass-flood")
+importlib.import_module("two-moved-ports-without-keeper")
