@@ -236,7 +236,7 @@ def test_tcp_is_intact_with_default_offloads_and_gro_below_a_bridge(lab, is_peer
 
     # At the kernel's speed, a larger window can overflow the veth pair's ring of 256 packets.
     check_transfers("128K")
-    assert is_peer_adopted or read_status(lab, "h0")["counters"]["kernel_delivered"] > 1000
+    assert read_status(lab, "h0")["counters"]["kernel_delivered"] > 1000
     # A capture puts the port on the slow path, where the segmenter splits the merged packets.
     config = lab.info["hosts"]["h0"]["config"]
     lab.start_command("h0", BIN_DIRECTORY / "overlayd", "--config", config, "capture", "web",

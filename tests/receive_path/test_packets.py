@@ -1,6 +1,7 @@
 """One table of packets gives the same frames and counters on every path of an adopted host."""
 
 import functools
+import os
 import struct
 from dataclasses import dataclass, field
 
@@ -265,3 +266,12 @@ def test_vxlan_from_an_unmanaged_peer_has_the_same_result_on_every_path(fleet):
     rig = Rig(fleet)
     fleet.adopt_hosts(rig.host)
     check_all_paths(rig, list_unmanaged_cases(rig))
+
+
+def test_geneve_from_a_managed_peer_has_the_same_result_on_every_path(fleet):
+    rig = Rig(fleet)
+    fleet.adopt_hosts()
+    fleet.roll_out("switched")
+    # The sender's lease gives its paths their grants.
+    os.write(rig.managed.descriptor, rig.build_frame(rig.managed, (0x88B6, bytes(46))))
+    check_all_paths(rig, list_geneve_cases(rig))

@@ -30,6 +30,7 @@ inline bool record_delivery(const __sk_buff* skb, datapath::ReceivePeer& peer, R
   asm volatile("" : "+r"(last_index));
   load_bytes(skb, 0, deliveries->last_headers.data(), last_index % kMaxSize + 1);
   deliveries->last_frame_size = skb->len;
+  deliveries->last_segment_count = segment_count;
   deliveries->last_time_ns = get_time_ns();
   __sync_fetch_and_add(&deliveries->frame_count, segment_count);
   __sync_fetch_and_add(&deliveries->packet_count, 1);

@@ -217,6 +217,7 @@ OffloadedDeliveries KernelReceiver::read_deliveries(wire::Ipv4Address peer, uint
           .last_delivered_at =
               is_consistent ? to_time(deliveries->last_time_ns) : pipeline_.context.now,
           .last_frame_size = is_consistent ? deliveries->last_frame_size : 0,
+          .last_segment_count = deliveries->last_segment_count,
           .last_headers = deliveries->last_headers};
 }
 

@@ -103,6 +103,8 @@ struct PathDeliveries {
   uint64_t last_time_ns;
   std::array<uint8_t, 128> last_headers;
   uint32_t last_frame_size;
+  uint32_t last_segment_count;
+  uint32_t padding;
   uint32_t started_count;
 };
 
