@@ -51,6 +51,9 @@ size_t TestVm::receive(std::span<wire::Bytes> frames) {
   for (; count < frames.size() && !queued_frames.empty(); queued_frames.pop_front()) {
     frames[count++] = taken_frames.emplace_back(std::move(queued_frames.front()));
   }
+  if (on_read) {
+    on_read();
+  }
   return count;
 }
 

@@ -82,6 +82,8 @@ struct TestVm final : datapath::Port {
   std::deque<Buffer> queued_frames;
   std::vector<Buffer> taken_frames;
   std::vector<Buffer> received_frames;
+  /// Runs at the end of each receive(), as another CPU could.
+  std::function<void()> on_read;
 };
 
 class TestFleet final : public datapath::Clock {
