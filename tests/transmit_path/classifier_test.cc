@@ -87,16 +87,19 @@ class ClassifierTest : public ::testing::TestWithParam<PathCase> {
  protected:
   ClassifierTest() {
     steering.record_device(
-        kLoopbackIfindex, {.role = bridge::kRoleGuest, .slot = bridge::kFirstGuestSlot, .vni = kVni});
+        kLoopbackIfindex,
+        {.role = bridge::kRoleGuest, .slot = bridge::kFirstGuestSlot, .vni = kVni});
     bridge::SteeringSlot& slot = steering.get_slots()[bridge::kFirstGuestSlot];
     slot.mac = kGuestMac;
     slot.ifindex = kLoopbackIfindex;
     slot.relay_ifindex = kRelayIfindex;
     slot.location = bridge::kLocal;
     modes->port_modes[bridge::kFirstGuestSlot] = bridge::kBypassPath;
-    next_hops.set_entry(get_address(1), {.ifindex = kLoopbackIfindex, .mtu = 1600, .family = AF_INET});
+    next_hops.set_entry(get_address(1),
+                        {.ifindex = kLoopbackIfindex, .mtu = 1600, .family = AF_INET});
 
-    fleet.get_host(0).dscp_classes = wire::DscpClasses(std::array<uint32_t, 1>{kExpeditedForwarding});
+    fleet.get_host(0).dscp_classes =
+        wire::DscpClasses(std::array<uint32_t, 1>{kExpeditedForwarding});
     fleet.restart_host(0);
     fleet.set_stage(0, GetParam().stage);
     fleet.apply_tables(make_host_update(1, GetParam().is_unmanaged));
@@ -105,7 +108,8 @@ class ClassifierTest : public ::testing::TestWithParam<PathCase> {
     // This rate gives each lane its own port, and the frames make the engine measure them.
     for (uint16_t count = 0; count < 3000; ++count, fleet.advance(200us)) {
       const uint8_t traffic_class = count % 2 * kExpeditedForwarding << 2;
-      send_through_engine(make_ipv4(get_max_payload_size(), {.traffic_class = traffic_class}, count));
+      send_through_engine(
+          make_ipv4(get_max_payload_size(), {.traffic_class = traffic_class}, count));
     }
   }
 
@@ -161,10 +165,10 @@ class ClassifierTest : public ::testing::TestWithParam<PathCase> {
 
   const int unshare_result = common::check_system_call(unshare(CLONE_NEWNET), "unshare");
   bridge::Netlink netlink;
-  bridge::Steering steering = bridge::Steering::install_classifier(
-      netlink, {.hook_type = bridge::HookType::kClsact,
-                .host_address = get_address(0),
-                .owner = bridge::kOwnerDaemon});
+  bridge::Steering steering =
+      bridge::Steering::install_classifier(netlink, {.hook_type = bridge::HookType::kClsact,
+                                                     .host_address = get_address(0),
+                                                     .owner = bridge::kOwnerDaemon});
   std::shared_ptr<datapath::TransmitTables> tables = steering.get_transmit_tables();
   std::shared_ptr<bridge::FastPathModes> modes = std::static_pointer_cast<bridge::FastPathModes>(
       bridge::map_array(steering.get_ingress_program(), "mode_map", sizeof(bridge::FastPathModes)));
@@ -211,7 +215,8 @@ TEST_P(ClassifierTest, PuntsWithoutALeaseOrANextHop) {
   expect_verdict(Verdict::kPunted);
   next_hops.remove_entry(get_address(1));
   expect_verdict(Verdict::kPunted);
-  next_hops.set_entry(get_address(1), {.ifindex = kLoopbackIfindex, .mtu = 1600, .family = AF_INET});
+  next_hops.set_entry(get_address(1),
+                      {.ifindex = kLoopbackIfindex, .mtu = 1600, .family = AF_INET});
   expect_verdict(Verdict::kSent);
   for (datapath::TransmitLane& lane : tables->peers[0].lanes) {
     lane.expiry_ns = std::chrono::steady_clock::now().time_since_epoch().count();

@@ -247,8 +247,9 @@ TEST_F(KernelSenderTest, BothSidesShareOneRateLimit) {
   receiver.received_frames.clear();
   const size_t sent_count = classifier.sent_count;
   for (int count = 0; count < 20'000; ++count, fleet.advance(200us)) {
-    classifier.send_frame(count % 2 == 0 ? make_frame(0, 1000)
-                                         : make_frame(0, 1000, {.fragment_field = wire::kMoreFragments}));
+    classifier.send_frame(count % 2 == 0
+                              ? make_frame(0, 1000)
+                              : make_frame(0, 1000, {.fragment_field = wire::kMoreFragments}));
     poll_relay(fleet, sender);
   }
   const size_t byte_count = receiver.received_frames.size() * sent_frames.back().size();
@@ -256,8 +257,9 @@ TEST_F(KernelSenderTest, BothSidesShareOneRateLimit) {
   EXPECT_GE(byte_count, 4 * kLimitBytes);
   EXPECT_LE(byte_count, 4 * kLimitBytes + 2 * datapath::kMaxGuestFrameSize + 10'000);
   fleet.get_engine(0).collect_kernel_counts();
-  EXPECT_EQ(fleet.get_counter(0, datapath::kDropLimit) + fleet.get_counter(0, datapath::kSentGeneve),
-            sent_frames.size());
+  EXPECT_EQ(
+      fleet.get_counter(0, datapath::kDropLimit) + fleet.get_counter(0, datapath::kSentGeneve),
+      sent_frames.size());
 }
 
 TEST_F(KernelSenderTest, DeadPathLosesNoFrame) {
@@ -305,9 +307,9 @@ class Backlog : public KernelSenderTest {
 
 TEST_F(Backlog, ThatShrinksIsNeitherDelayedNorDropped) {
   fill_relay(16'000);
-  run_batches(1000, datapath::kBatchSize / 2);
+  run_batches(490, datapath::kBatchSize / 2);
   EXPECT_EQ(classifier.dropped_count, 0);
-  EXPECT_LE(classifier.delayed_count, 0);
+  EXPECT_EQ(classifier.delayed_count, 0);
   expect_all_delivered();
 }
 

@@ -25,15 +25,20 @@ inline bool is_bypassing(FastPathMode mode) {
   return mode == kBypassPath && find_owner_hold_device() == 0;
 }
 
-/// Slows the guest to well below the worker's rate, so that the relay runs empty without a loss.
-inline void wait_for_route(const datapath::TransmitRoute& route, uint32_t segment_count,
-                           uint64_t now_ns) {
-  constexpr uint64_t kWaitNs = 30'000;
+/// Follows a punt. If the worker asks for it, this slows the guest to well below the worker's rate,
+/// so that the relay runs empty without a loss.
+inline void wait_for_route(datapath::TransmitTables& tables, const datapath::TransmitRoute& route,
+                           uint32_t segment_count) {
+  constexpr int64_t kWaitNs = 30'000;
+  int64_t now_ns = get_time_ns();
+  if (now_ns >= datapath::load_shared(get_source(tables, route.state).wait_until_ns)) {
+    return;
+  }
   // The verifier follows each iteration, and bpf_loop() needs type information that Linux 6.1
   // rejects for C++. So an iteration reads the clock several times, and all take about 100 us.
   constexpr int kIterationCount = 256;
   constexpr int kClockReadCount = 16;
-  const uint64_t deadline_ns = now_ns + kWaitNs * segment_count;
+  const int64_t deadline_ns = now_ns + kWaitNs * segment_count;
 #pragma nounroll
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
 #pragma unroll
@@ -51,12 +56,7 @@ inline int send_on_route(__sk_buff* skb, datapath::TransmitTables& tables,
                          datapath::TransmitRoute& route, const datapath::RouteKey& key,
                          const InnerFrame& frame, uint32_t vni, FastPathCounter counter) {
   using namespace datapath;
-  int64_t now_ns = get_time_ns();
-  if (const uint64_t state = load_shared(route.state);
-      is_blocked(state) && now_ns < load_shared(get_source(tables, state).wait_until_ns)) {
-    wait_for_route(route, frame.segment_count, now_ns);
-    now_ns = get_time_ns();
-  }
+  const int64_t now_ns = get_time_ns();
   LaneChoice choice = {};
   const PacketSummary summary = {frame.flow_hash, static_cast<uint8_t>(frame.traffic_class >> 2),
                                  frame.max_segment_size};
@@ -134,9 +134,12 @@ inline int transmit_frame(__sk_buff* skb, State& state, uint32_t vni, Slot& sour
   const int action = is_supported && skb->vlan_present == 0 && can_encapsulate(skb, frame)
                          ? send_on_route(skb, *tables, *route, key, frame, vni, counter)
                          : kContinue;
-  return action != kContinue
-             ? action
-             : punt_frame(skb, state, vni, {frame.destination, frame.source}, source.relay_ifindex);
+  if (action != kContinue) {
+    return action;
+  }
+  punt_frame(skb, state, vni, {frame.destination, frame.source}, source.relay_ifindex);
+  wait_for_route(*tables, *route, frame.segment_count + (is_supported ? 0 : 1));
+  return kDrop;
 }
 
 }  // namespace overlay::bridge::bpf

@@ -11,6 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint32_t kWindowFrameCount = 256;
+/// More than one window, because the first one also has the arrivals of a pause of the worker.
+constexpr uint32_t kWaitLagFrameCount = 2 * kWindowFrameCount;
 /// About the largest window of a TCP connection.
 constexpr uint32_t kTcpLagFrameCount = 4096;
 constexpr uint32_t kMaxLagFrameCount = 32768;
@@ -115,10 +117,10 @@ void KernelSource::limit_followers(protocol::Time now) {
     lagging_frame_count_ = is_lagging ? lagging_frame_count_ + window_frame_count_ : 0;
     window_frame_count_ = 0;
   }
-  Pressure pressure = lagging_frame_count_ >= kMaxLagFrameCount   ? Pressure::kDropAll
-                      : lagging_frame_count_ >= kTcpLagFrameCount ? Pressure::kDropTcp
-                      : lagging_frame_count_ != 0                 ? Pressure::kWait
-                                                                  : Pressure::kNone;
+  Pressure pressure = lagging_frame_count_ >= kMaxLagFrameCount    ? Pressure::kDropAll
+                      : lagging_frame_count_ >= kTcpLagFrameCount  ? Pressure::kDropTcp
+                      : lagging_frame_count_ >= kWaitLagFrameCount ? Pressure::kWait
+                                                                   : Pressure::kNone;
   // Each step lasts until the relay is empty.
   pressure = std::max(pressure, pressure_);
   pressure_start_ = pressure != pressure_ ? now : pressure_start_;
