@@ -221,6 +221,7 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
   if (packet.is_geneve && !convert_to_vxlan(skb, packet, option_sum, state.vxlan_port)) {
     return kDrop;
   }
+  unshare_packet(skb);
   note_traffic(*tables);
   __sync_fetch_and_add(&get_element(group.admitted_counts, admission.period), frame.segment_count);
   admission.write_to(skb);

@@ -56,6 +56,17 @@ inline bool finish_delivery(__sk_buff* skb, datapath::ReceiveTables& tables,
   return true;
 }
 
+/// GRO can append segments of the next period to a packet. They are what `period` lacks.
+inline void subtract_admitted(datapath::FlowGroup& group, uint32_t period, int32_t segment_count) {
+  int32_t& count = get_element(group.admitted_counts, period);
+  const int32_t old_count = __sync_fetch_and_add(&count, -segment_count);
+  if (old_count < segment_count) {
+    const int32_t excess = old_count > 0 ? segment_count - old_count : segment_count;
+    __sync_fetch_and_add(&count, excess);
+    __sync_fetch_and_add(&get_element(group.admitted_counts, period + 1), -excess);
+  }
+}
+
 /// For the egress of `port`. Returns its network's VXLAN device if an uplink's hook has sent the
 /// frame in place of that, or else null.
 inline const SteeringDevice* find_bypassed_tunnel(__sk_buff* skb, const SteeringDevice& port) {
@@ -87,8 +98,7 @@ inline int deliver_admitted_frame(__sk_buff* skb, State& state, const SteeringDe
   datapath::FlowGroup& group = get_element(port.groups, datapath::select_flow_group(frame.source));
   if (const uint32_t oldest_period = load_once(tables->oldest_period);
       datapath::is_live_period(admission.period, oldest_period)) {
-    __sync_fetch_and_add(&get_element(group.admitted_counts, admission.period),
-                         -frame.segment_count);
+    subtract_admitted(group, admission.period, frame.segment_count);
   } else if (const uint32_t age = (oldest_period - admission.period) % datapath::kPeriodModulus;
              static_cast<int32_t>(load_once(group.last_punt_period) + age - oldest_period) >= 0) {
     // overlayd has stopped waiting for this frame, and may have delivered a later one.

@@ -128,6 +128,12 @@ inline void set_outer_ttl(__sk_buff* skb, const TunnelPacket& packet, uint8_t tt
                                         uint64_t{old_word}, uint64_t{word}, sizeof word);
 }
 
+/// A VXLAN device queues a packet whose data has another owner apart from the others, and so lets
+/// it overtake them. That owner can be a capture, or the TCP socket of a sender behind a veth pair.
+inline void unshare_packet(__sk_buff* skb) {
+  call_helper<BPF_FUNC_skb_change_head>(skb, 0, uint64_t{0});
+}
+
 inline long shrink_packet(__sk_buff* skb, uint32_t size, bpf_adj_room_mode mode, uint64_t flags) {
   return call_helper<BPF_FUNC_skb_adjust_room>(skb, -static_cast<int32_t>(size), mode,
                                                flags | BPF_F_ADJ_ROOM_FIXED_GSO);
