@@ -326,6 +326,14 @@ class Adoption {
   }
 
   std::vector<int> find_uplinks(const AdoptionRecord& record) const {
+    if (record.uplink_names.empty() &&
+        !bridge::can_receive_packets(get_address_holder(links_, view_.address), links_)) {
+      std::set<uint32_t> peers = view_.fleet_addresses;
+      peers.erase(view_.address);
+      if (std::vector<int> uplinks = bridge::list_routed_uplinks(links_, peers); !uplinks.empty()) {
+        return uplinks;
+      }
+    }
     std::vector<std::string> problems;
     std::vector<int> uplinks = record.find_uplinks(links_, view_.address, problems);
     if (!problems.empty()) {

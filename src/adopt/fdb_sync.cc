@@ -416,13 +416,17 @@ bool is_host_mac(const HostView& view, uint64_t mac) {
 }
 
 void set_host_macs(Netlink& netlink, const HostView& view, std::span<const VxlanNetwork> networks) {
+  if (view.reporting_addresses.contains(view.address)) {
+    return;
+  }
   const uint64_t mac = get_host_mac(view.address);
   for (const VxlanNetwork& network : networks) {
     if (!view.networks_by_vni.contains(network.vni) || !network.bridge.address_texts.empty()) {
       continue;
     }
     for (const Link* link : {&network.bridge, &network.vxlan_device}) {
-      if (link->mac != mac) {
+      // A new address would flush the neighbor entries from which a `proxy` device answers.
+      if (link->mac != mac && !(link->vxlan && link->settings.get_integer(IFLA_VXLAN_PROXY) != 0)) {
         netlink.set_mac(link->ifindex, mac);
       }
     }

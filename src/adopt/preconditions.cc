@@ -154,7 +154,9 @@ class NetworkCheck {
       for (const FdbEntry& entry : network_.fdb_entries) {
         const bool is_allowed = entry.mac == vm.mac || vm.extra_macs.contains(entry.mac) ||
                                 (vm.is_gateway && !view_.listed_macs.contains(entry.mac));
+        // A firewall bridge that snoops sends IGMP reports from one of the host's own addresses.
         if (entry.ifindex == port.ifindex && !is_allowed &&
+            std::ranges::count(context_.links, entry.mac, &Link::mac) == 0 &&
             !context_.ignored_macs.contains(entry.mac)) {
           add_problem("port {} uses MAC address {}, which is not in the extra_macs of VM {}",
                       port.name, format_mac(entry.mac), vm.name);

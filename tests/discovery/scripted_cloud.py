@@ -24,7 +24,12 @@ def start_agent(host):
 
 def create_reporting_hosts(fleet, host_count, adopted_count, layout=Layout()):
     """The first `adopted_count` hosts are adopted before they have a network."""
-    hosts = fleet.create_hosts(host_count, layout)
+    fleet.create_hosts(host_count, layout)
+    return add_reporting_hosts(fleet, adopted_count)
+
+
+def add_reporting_hosts(fleet, adopted_count=0):
+    hosts = fleet.hosts
     for host in hosts:
         fleet.run_overlayctl("host", "add", host.name, f"--address={host.address}", "--unmanaged",
                              "--reports-ports")

@@ -3,7 +3,6 @@
 import itertools
 import json
 import os
-import tomllib
 
 from harness.host import Host
 from harness.layout import Layout
@@ -91,18 +90,6 @@ class Fleet:
         ]
         self.inventory_path.write_text("\n".join(entries))
         self.run_overlayctl("apply", self.inventory_path)
-
-    def read_inventory(self):
-        return tomllib.loads(self.run_overlayctl("export", "--stale").stdout)
-
-    def add_reporting_hosts(self):
-        """Declares only the hosts, and starts the agents that report their networks and VMs."""
-        for host in self.hosts:
-            self.run_overlayctl(
-                "host", "add", host.name, f"--address={host.address}", "--unmanaged",
-                "--reports-ports",
-            )
-            host.start_agent(["agent", f"--agent-directory={host.directory}/agent"])
 
     def import_inventory(self):
         """Runs `overlay-adopt import` on each host in turn, and applies the result."""

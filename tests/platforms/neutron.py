@@ -57,6 +57,13 @@ class NeutronMulticast(Cloud):
         guest.run_shell(f"ip route add default via {router.ipv4}")
         return guest
 
+    def migrate_vm(self, guest, host):
+        old_host = guest.host
+        super().migrate_vm(guest, host)
+        # The firewall driver does this for a removed port. It fails if there is no entry.
+        for option in ("--src", "--dst"):
+            old_host.run_command("conntrack", "--delete", option, guest.ipv4, check=False)
+
     def prepare_port(self, guest, host):
         if (guest, host) in self._secured_ports:
             return

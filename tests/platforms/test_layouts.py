@@ -6,6 +6,7 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 from cloud import VNI, Cloud
+from discovery.scripted_cloud import read_inventory
 from evpn import Evpn
 from harness import FrameStream, Layout, SwitchedUnderlay, wait_until
 from harness.guest import BROADCAST_MAC
@@ -50,6 +51,7 @@ class Incus(CloudStack):
         has_static_peers=False,
         has_libvirt_addresses=False,
     )
+    has_libvirt = False
     mac_prefix = "00:16:3e"
 
 
@@ -65,6 +67,7 @@ class Proxmox(Cloud):
         has_firewall_bridges=True,
         has_libvirt_addresses=False,
     )
+    has_libvirt = False
     mac_prefix = "bc:24:11"
 
 
@@ -122,7 +125,7 @@ class Rollout:
         """take-over and hand-back refuse a host with an unknown port or an unfinished move."""
         expected = {guest.mac: guest.host.name for guest in self.fleet.guests}
         wait_until(
-            lambda: {vm["mac"]: vm["host"] for vm in self.fleet.read_inventory().get("vm", [])}
+            lambda: {vm["mac"]: vm["host"] for vm in read_inventory(self.fleet).get("vm", [])}
             == expected,
             f"the inventory has the VMs {expected}",
         )
@@ -130,7 +133,7 @@ class Rollout:
 
     def take_over(self, host):
         self.wait_for_inventory()
-        host.take_over(*self.cloud.take_over_options)
+        host.take_over()
         self.change_vms()
 
 
@@ -138,8 +141,9 @@ def check_rollout(fleet, platform):
     rollout = Rollout(fleet, platform)
     first = fleet.hosts[0]
     tunnel = read_tunnel(first)
-    fleet.add_reporting_hosts()
-    rollout.run_step(lambda: None)
+    rollout.cloud.start_agents()
+    rollout.wait_for_inventory()
+    rollout.change_vms()
     for host in fleet.hosts:
         rollout.take_over(host)
     rollout.run_step(lambda: fleet.roll_out("switched"))

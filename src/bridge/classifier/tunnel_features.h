@@ -32,6 +32,32 @@ inline uint64_t make_datagram_key(const uint8_t* ip) {
   return uint64_t{load_big_endian<Ipv4Address>(ip + 12)} << 16 | load_big_endian<uint16_t>(ip + 4);
 }
 
+inline uint16_t fold_checksum(uint64_t sum) {
+  sum = (sum & 0xffff) + (sum >> 16 & 0xffff) + (sum >> 32);
+  sum = (sum & 0xffff) + (sum >> 16);
+  return sum + (sum >> 16);
+}
+
+/// Updates the UDP checksum at `offset` for the new destination `address`. A packet from a virtual
+/// device can have one unfinished checksum. Linux takes that for the outer one, but it is often the
+/// inner one, and the outer one is then final.
+inline void replace_checksum_destination(__sk_buff* skb, uint32_t offset, const uint8_t* ip,
+                                         const uint8_t* udp, Ipv4Address address) {
+  const auto old_address = load_big_endian<Ipv4Address>(ip + 16);
+  const auto checksum = load_big_endian<uint16_t>(udp + 6);
+  const uint16_t pseudo_header_sum =
+      fold_checksum(uint64_t{load_big_endian<Ipv4Address>(ip + 12)} + old_address + kProtocolUdp +
+                    load_big_endian<uint16_t>(udp + 4));
+  if (checksum == pseudo_header_sum) {
+    replace_l4_checksum(skb, offset, swap_big_endian(old_address), swap_big_endian(address),
+                        BPF_F_PSEUDO_HDR | BPF_F_MARK_MANGLED_0 | sizeof address);
+  } else if (checksum != 0) {
+    const uint16_t sum = fold_checksum(uint64_t{checksum} + old_address + ~address);
+    const uint16_t field = swap_big_endian(sum);
+    store_bytes(skb, offset, &field, sizeof field, BPF_F_RECOMPUTE_CSUM);
+  }
+}
+
 /// For the ingress of an uplink. Gives the host's address to a VXLAN packet for the multicast group
 /// of a local network. It then takes the way of any other packet, to the kernel or to overlayd, so
 /// a peer that floods to the group needs no change when the owner does.
@@ -67,8 +93,7 @@ inline void readdress_group_packet(__sk_buff* skb, State& state) {
     if (!is_joined) {
       return;
     }
-    replace_l4_checksum(skb, udp_offset + 6, old_word, new_word,
-                        BPF_F_PSEUDO_HDR | BPF_F_MARK_MANGLED_0 | sizeof new_word);
+    replace_checksum_destination(skb, udp_offset + 6, ip, tunnel, state.host_address);
   }
   call_helper<BPF_FUNC_l3_csum_replace>(skb, kEthernetHeaderSize + 10, uint64_t{old_word},
                                         uint64_t{new_word}, uint64_t{sizeof new_word});
