@@ -64,11 +64,10 @@ def start_domain(fleet, adopted_count, has_hook):
 
 def count_lost_echoes(client, source, destination):
     """Migrates the domain under 200 ICMP echoes a second."""
-    log_name = f"ping-{source.name}-{destination.name}"
-    ping = client.start_process(log_name, "ping", "-n", "-i0.005", GUEST_IP)
+    ping = client.start_process("ping", "ping", "-n", "-i0.005", GUEST_IP)
 
     def read_replies():
-        output = client.get_log_path(log_name).read_text()
+        output = client.get_log_path("ping").read_text()
         return list(map(int, re.findall(r"icmp_seq=(\d+) ttl", output)))
 
     def wait_for_replies():
@@ -80,8 +79,8 @@ def count_lost_echoes(client, source, destination):
     client.fleet.run_overlayctl("wait", "--moves")
     wait_for_replies()
     ping.kill()
-    wait_for_vm(client.fleet, GUEST_MAC, host=destination.name, tags=[7])
     numbers = read_replies()
+    client.get_log_path("ping").unlink()
     lost_count = max(numbers) - len(set(numbers))
     print(f"{source.name} to {destination.name}: {lost_count} of {max(numbers)} echoes lost")
     if "overlayd" == source.get_owner() == destination.get_owner():
@@ -91,10 +90,12 @@ def count_lost_echoes(client, source, destination):
 
 def check_migrations(fleet, has_hook):
     (first, second, unmanaged), client = start_domain(fleet, 2, has_hook)
-    # Without vhost-net, QEMU takes one frame from the device after it has stopped the guest.
-    assert count_lost_echoes(client, first, second) <= 1 or not has_hook
-    count_lost_echoes(client, second, unmanaged)
-    count_lost_echoes(client, unmanaged, first)
+    for source, destination in ((first, second), (second, unmanaged), (unmanaged, first)):
+        lost_count = count_lost_echoes(client, source, destination)
+        wait_for_vm(fleet, GUEST_MAC, host=destination.name, tags=[7])
+        if has_hook and source is first:
+            # Without vhost-net, QEMU takes one frame from the device after it stops the guest.
+            assert lost_count <= 1
     audit = fleet.run_overlayctl("audit", "--limit=1000").stdout
     assert audit.count("started moving 1 VM") == 3 and "removed 1 VM" not in audit
     run_virsh(first, "destroy", "guest")
