@@ -6,6 +6,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 
+#include <thread>
+
 #include "io/tap/interface.h"
 
 namespace overlay::bridge {
@@ -35,6 +37,10 @@ HoldDevice::HoldDevice(Steering& steering, common::FileDescriptor device)
   ifreq request{};
   common::check_system_call(ioctl(device_.get(), TUNGETIFF, &request), "query a TAP device");
   ifindex_ = static_cast<int>(if_nametoindex(request.ifr_name));
+}
+
+void HoldDevice::delete_in_background() {
+  std::thread([device = std::move(device_)] {}).detach();
 }
 
 std::span<uint8_t> HoldDevice::read_packet(std::span<uint8_t> buffer) {

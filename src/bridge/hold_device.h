@@ -28,6 +28,8 @@ class HoldDevice {
   std::span<uint8_t> read_packet(std::span<uint8_t> buffer);
   /// Returns after the classifier has redirected `packet`.
   void write_packet(std::span<const uint8_t> packet);
+  /// Deleting a device takes several RCU grace periods. No other function may follow.
+  void delete_in_background();
 
  private:
   Steering& steering_;

@@ -11,6 +11,8 @@ class PortQueues {
  public:
   /// Creates the TAP device, which exists for as long as this object does.
   PortQueues(Netlink& netlink, Steering& steering);
+  /// A new port's first frames may be waiting for this thread.
+  ~PortQueues() { device_.delete_in_background(); }
 
   /// Changes the TAP device `ifindex`, which is the port `port_ifindex` or lies behind it. Returns
   /// false and changes nothing if its shaper still has frames after a short wait, because Linux
