@@ -8,3 +8,6 @@ target_link_libraries(overlay_credentials PUBLIC overlay_common PkgConfig::grpc 
 
 add_library(overlay_http STATIC http_listener.cc)
 target_link_libraries(overlay_http PUBLIC overlay_common OpenSSL::SSL PkgConfig::httplib)
+
+add_library(overlay_certificates STATIC certificates.cc)
+target_link_libraries(overlay_certificates PUBLIC overlay_common OpenSSL::Crypto)

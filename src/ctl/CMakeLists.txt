@@ -6,4 +6,4 @@ add_executable(overlayctl
   command_context.cc credentials.cc inventory_commands.cc main.cc read_commands.cc
   rollout_commands.cc text_output.cc)
 target_link_libraries(overlayctl PRIVATE
-  overlay_inventory overlay_message_json overlay_operator_client absl::time OpenSSL::Crypto)
+  overlay_inventory overlay_message_json overlay_operator_client overlay_certificates absl::time)

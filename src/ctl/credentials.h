@@ -13,6 +13,8 @@ struct CredentialsRequest {
   std::vector<std::string> operator_names;
   /// Further DNS names and IP addresses for the controller's certificate.
   std::vector<std::string> controller_names;
+  /// The controllers get ca.key and control.key, with which they admit hosts that have a token.
+  bool allows_join = false;
 };
 
 /// Creates the authority and each credential that does not exist yet, and copies the current ca.pem

@@ -223,6 +223,8 @@ class InventoryCommands {
     add_list_option(command, "--operator", request.operator_names, "Operators other than admin");
     add_list_option(command, "--controller-name", request.controller_names,
                     "Further DNS names or IPv4 addresses of the controllers");
+    command.add_flag("--allow-join", request.allows_join,
+                     "Give the controllers the keys with which they admit hosts that have a token");
   }
 
   void add_host_commands(CLI::App& app) {
