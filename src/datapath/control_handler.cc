@@ -328,7 +328,7 @@ void ControlHandler::handle_error(const UplinkError& error) {
   if (request && (request->incarnation != config.incarnation || request->format != error.format)) {
     request.reset();
   }
-  peer->on_uplink_error(error, request);
+  peer->on_uplink_error(error, request, has_header ? header.frame : wire::Bytes());
 }
 
 bool ControlHandler::is_backlog_read(uint64_t token) const {

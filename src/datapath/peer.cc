@@ -296,7 +296,8 @@ void Peer::send_request(const wire::ControlMessage& request) {
   if (message.type == protocol::kPathFenceRequest && repair_sender_ != nullptr) {
     auto fence = protocol::parse_payload<paths::FenceRequest>(message);
     fence.set_stream_id(repair_sender_->get_stream_id());
-    fence.set_repeatable_paths(fence.paths() & ~get_unrepeatable_paths());
+    fence.set_repeatable_paths(fence.paths() & ~get_unrepeatable_paths() &
+                               ~repair_sender_->get_overtaken_paths());
     protocol::set_payload(message, fence);
   }
   if (message.type == protocol::kPathFenceRequest ||
@@ -365,6 +366,7 @@ void Peer::on_reply(const wire::ControlMessage& reply) {
   lanes_.collect_send_times();
   const Time now = context_.now;
   session_.get_round_trip().detect_local_pause(timer_deadline_, now);
+  context_.budget.on_reply(now);
   const auto status = protocol::parse_payload<paths::Status>(reply);
   if (reply.type == MessageType::kLeaseReply) {
     on_lease_reply(reply, status);
@@ -445,9 +447,17 @@ void Peer::on_marker_reply(const wire::ControlMessage& reply, const paths::Statu
 }
 
 void Peer::on_uplink_error(const UplinkError& error,
-                           const std::optional<wire::ControlMessage>& request) {
+                           const std::optional<wire::ControlMessage>& request,
+                           wire::Bytes quoted_frame) {
   if (error.kind == UplinkError::Kind::kPortUnreachable) {
     session_.on_port_closed(error.format);
+    // The peer is restarting. A frame that reached its next process would make this loss final.
+    const std::optional<Time> sent_at =
+        tracker_.find_send_time(protocol::make_path_id(error.format, error.lane), quoted_frame);
+    if (sent_at && session_.revoke_grants(error.format, *sent_at)) {
+      session_.request_lease(error.format);
+      schedule_now();
+    }
   }
   if (error.kind == UplinkError::Kind::kTooBig) {
     if (large_frames_.on_too_big_hint(protocol::make_path_id(error.format, error.lane),
@@ -479,18 +489,21 @@ protocol::PathSet Peer::get_full_window_paths() const {
 }
 
 protocol::LaneDemand Peer::get_lane_demand() const {
-  return {.holding_lanes = backlog_.get_holding_lanes(),
-          .large_frame_lanes = backlog_.get_large_frame_lanes(),
-          .unconfirmed_paths = large_frames_.get_unconfirmed_paths(),
-          .probed_paths = probed_paths_,
-          .unrepeatable_paths = get_unrepeatable_paths(),
-          .flush_time = flush_time_,
-          .flushed_formats = flushed_formats_,
-          .is_moving = context_.now - flush_polled_at_ < protocol::kMaxFlushRetryInterval,
-          .may_hold = !backlog_.is_nearly_full(),
-          .may_pause = may_pause_,
-          .full_window_paths = get_full_window_paths(),
-          .offloaded_lanes = get_offloaded_lanes()};
+  return {
+      .holding_lanes = backlog_.get_holding_lanes(),
+      .large_frame_lanes = backlog_.get_large_frame_lanes(),
+      .unconfirmed_paths = large_frames_.get_unconfirmed_paths(),
+      .probed_paths = probed_paths_,
+      .unrepeatable_paths = get_unrepeatable_paths(),
+      .flush_time = flush_time_,
+      .flushed_formats = flushed_formats_,
+      .is_moving = context_.now - flush_polled_at_ < protocol::kMaxFlushRetryInterval,
+      .may_hold = !backlog_.is_nearly_full(),
+      .may_pause = may_pause_,
+      .full_window_paths = get_full_window_paths(),
+      .is_host_silent = context_.now - protocol::kPathTimeout >= context_.budget.get_silent_since(),
+      .offloaded_lanes = get_offloaded_lanes(),
+      .may_repair = repair_sender_ != nullptr};
 }
 
 void Peer::select_paths() {
@@ -542,6 +555,10 @@ void Peer::run_protocol() {
   if (unleased_barrier_.poll_probe(
           session_.is_unleased() && (has_held_frames() || has_offloaded_traffic), context_.now)) {
     send_unleased_probe();
+  }
+  if (!session_.is_unleased() && session_.is_silent(protocol::kFullWindowTimeout, context_.now)) {
+    context_.budget.on_reply_overdue(
+        session_.get_monitor(session_.get_target()).get_unanswered_since());
   }
   const bool is_waiting = has_held_frames() || needs_route_search();
   context_.counters[kFallbacks] +=

@@ -135,9 +135,10 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void on_agent_message(const wire::ControlMessage& message);
   /// Takes a lease, marker, fence or receipt reply to this worker, or a stage notice.
   void on_reply(const wire::ControlMessage& reply);
-  /// `request` is the quoted message if it is ours and authentic. Otherwise the error is a hint.
-  void on_uplink_error(const UplinkError& error,
-                       const std::optional<wire::ControlMessage>& request);
+  /// `request` is the quoted message if it is ours and authentic. Otherwise the error is a hint,
+  /// unless `quoted_frame`, which may be empty, is the start of an unacknowledged frame.
+  void on_uplink_error(const UplinkError& error, const std::optional<wire::ControlMessage>& request,
+                       wire::Bytes quoted_frame);
   /// Applies the MTU of a router's ICMP error, if the peer is unmanaged and so answers no probe.
   /// Returns false if the error is ignored.
   bool lower_unleased_mtu(uint16_t mtu);

@@ -28,6 +28,7 @@ void Transmitter::add_control_message(wire::Ipv4Address destination, uint8_t lan
   packet.lane = lane;
   packet.format = format;
   packet.is_unleased = false;
+  packet.is_control = true;
   packet.traffic_class = config.dscp_classes.get_port_dscp(lane) << 2;
   static constexpr std::array<uint32_t, wire::kMaxTagCount> kTags = {};
   packet.header_size = get_control_codec(format)->encode_header(

@@ -25,6 +25,7 @@ class Transmitter {
     packet.lane = lane;
     packet.format = format;
     packet.is_unleased = is_unleased;
+    packet.is_control = false;
     packet.traffic_class = context_.config.dscp_classes.get_port_dscp(lane) << 2 | ecn;
     packet.header_size = header.size + ValidatedFrame::kAddressesSize;
     std::memcpy(packet.header.data(), header.bytes.data(), header.bytes.size());

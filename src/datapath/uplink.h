@@ -23,6 +23,8 @@ struct OutboundPacket {
   std::array<uint8_t, 103> header;
   /// A tenant frame for an unmanaged host. It outlives no lease, and nothing would send it again.
   bool is_unleased = false;
+  /// It must not share the fate of a larger packet, or a probe would measure that one's size.
+  bool is_control = false;
 };
 
 /// A UDP datagram for a tunnel port. A checksum other than zero has been verified.

@@ -62,8 +62,15 @@ add_simulation_test(adoption_beside_filter --count 300 --faults filter)
 
 # The receiver restarts, and a path dies while its first frames wait behind a gap.
 add_simulation_test(fence_before_first_delivery --seed 71035649)
-# An expected failure: journal/bugs/fence-discards-held-frames.md.
-add_simulation_test(open_fence_discards_held_frames --seed 71045411 --expect "P6 lost")
+# A fence meets frames behind a gap: journal/bugs/fence-discards-held-frames.md.
+foreach(seed 71008556 71016568 71045411 71046167 71046527 80000608)
+  add_simulation_test(fence_keeps_held_frames_${seed} --seed ${seed})
+endforeach()
+# A sender with a fast clock changes its worker count while a frame is 109.7 ms on its way.
+add_simulation_test(mapping_fence_with_fast_clock --seed 71043455)
+# Without loss_repair too, what an outage or a dead path has dropped is sent again.
+add_simulation_test(default_resend --count 150 --check-resend --loss-repair 0
+  --faults stage,partition,black-hole)
 
 # Each test stops at the first seed that breaks the promise, and fails if none does.
 function(add_safeguard_test safeguard violation)
@@ -101,3 +108,5 @@ add_safeguard_test(cold-broadcast-discard "P6 duplicated" --faults cold-move,con
 add_safeguard_test(grant-pruning "P6 lost" --faults move,cold-move)
 add_safeguard_test(rename-keeps-placement "P6 lost" --faults move,rename,delay)
 add_safeguard_test(removal-release "P3 reordered" --faults move,remove)
+add_simulation_test(default_resend_without_lane-pause --disable lane-pause --expect "P6 lost"
+  --count 200 --check-resend --loss-repair 0 --faults stage,partition)

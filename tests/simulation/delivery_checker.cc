@@ -106,6 +106,10 @@ void DeliveryChecker::on_packet_read(const Packet& packet) {
   const Instant now = world_.scheduler.now();
   rule::Location location = {
       static_cast<uint32_t>(packet.destination), {now.count(), now.count()}, packet.source};
+  if (world_.checks_resend) {
+    read_send_times_[{packet.source, packet.destination, packet.source_port, packet.format}].insert(
+        packet.sent_at);
+  }
   location.is_numbered = is_repairable(world_, get_frame(*packet.frame_id), packet);
   if (packet.overtaken_at) {
     location.overtaking = {rule::Effect::kLatency,
@@ -122,8 +126,19 @@ void DeliveryChecker::on_packet_read(const Packet& packet) {
 void DeliveryChecker::excuse_packet(const Packet& packet, const char* cause) {
   if (const std::optional<FrameId> id = find_frame_id(packet)) {
     get_frame(*id).drops.push_back({world_.scheduler.now(), packet.source, packet.destination,
-                                    cause, is_repairable(world_, get_frame(*id), packet)});
+                                    cause, is_repairable(world_, get_frame(*id), packet),
+                                    packet.source_port, packet.format, packet.sent_at});
   }
+}
+
+bool DeliveryChecker::is_overtaken(const FrameRecord::Drop& drop, Duration interval) const {
+  const auto path =
+      read_send_times_.find({drop.source, drop.destination, drop.source_port, drop.format});
+  if (path == read_send_times_.end()) {
+    return false;
+  }
+  const auto next = path->second.lower_bound(drop.sent_at);
+  return next != path->second.end() && *next <= drop.sent_at + interval;
 }
 
 void DeliveryChecker::on_host_killed(int host) {

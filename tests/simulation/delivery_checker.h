@@ -4,6 +4,7 @@
 
 #include <limits>
 #include <map>
+#include <set>
 
 #include "datapath/counters.h"
 #include "tests/simulation/frame_record.h"
@@ -33,6 +34,9 @@ class DeliveryChecker {
   void on_too_big_signal(int vm, TooBigSignal signal);
   void on_suspected_too_big(int vm, FrameId id);
 
+  /// True if the receiver has read a tenant frame that followed the dropped one on its path within
+  /// `interval`.
+  bool is_overtaken(const FrameRecord::Drop& drop, Duration interval) const;
   /// By frame ID.
   const std::vector<FrameRecord>& get_frames() const { return frames_; }
 
@@ -46,6 +50,8 @@ class DeliveryChecker {
   std::vector<FrameRecord> frames_;
   /// The last (frame ID, fragment offset), by (flow, receiving VM, source's run, receiver's run).
   std::map<std::tuple<int, int, ptrdiff_t, ptrdiff_t>, std::pair<FrameId, size_t>> last_received_;
+  /// By (source, destination, source port, format): when the frames that were read had been sent.
+  std::map<std::tuple<int, int, uint16_t, wire::Format>, std::set<Instant>> read_send_times_;
   /// When each host last read a frame that had outlived protocol::kMaxPacketLifetime in transit.
   std::array<std::optional<Instant>, kMaxHostCount> expired_frame_times_;
 };

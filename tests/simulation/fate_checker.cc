@@ -9,6 +9,9 @@ namespace {
 
 using Cause = std::optional<std::string_view>;
 
+/// The longest interval between lease requests, and the silence after which the lanes pause.
+constexpr Duration kMaxPauseDelay = 500ms + Duration(rule::kPathTimeout);
+
 class FateChecker {
  public:
   explicit FateChecker(World& world)
@@ -151,10 +154,13 @@ class FateChecker {
 
   bool may_be_unmanaged(int host) const { return world_.fleet.hosts[host].starts_unmanaged; }
 
-  /// With `loss_repair`, a managed pair sends again what the underlay has dropped. The frame is
-  /// therefore still in its sender, and the record of what has arrived is in its receiver.
+  /// A managed pair sends again what a dead path or an outage has dropped: always with
+  /// `loss_repair`, and otherwise unless the path carried a later frame before the lanes had to
+  /// pause. The frame is therefore still in its sender, and the record of what has arrived is in
+  /// its receiver.
   Cause find_drop_cause(const rule::Copy& copy, const FrameRecord::Drop& drop) const {
-    if (!world_.checks_resend || !drop.is_repairable ||
+    if (!world_.checks_resend ||
+        (!drop.is_repairable && world_.delivery_checker.is_overtaken(drop, kMaxPauseDelay)) ||
         (drop.cause != kBlockedPathCause && drop.cause != kBlackHoleCause) ||
         may_be_unmanaged(drop.source) || may_be_unmanaged(drop.destination)) {
       return drop.cause;

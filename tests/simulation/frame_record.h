@@ -34,6 +34,9 @@ struct FrameRecord {
     std::string_view cause;
     /// It is in Geneve, on a network with `loss_repair`.
     bool is_repairable = false;
+    uint16_t source_port = 0;
+    wire::Format format = wire::kVxlan;
+    Instant sent_at{};
   };
   /// One stay of the frame in a host.
   struct Visit {

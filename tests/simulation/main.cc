@@ -121,7 +121,7 @@ int run_program(int argument_count, char** argument_values) {
                  "How many networks have loss_repair")
       ->check(CLI::Range(0, 2));
   app.add_flag("--check-resend", arguments.options.checks_resend,
-               "Require that loss_repair sends again what an outage has dropped");
+               "Require that what an outage or a dead path has dropped is sent again");
   app.add_flag("--trace", arguments.options.is_tracing, "Print every event");
   app.add_flag("--check-determinism", arguments.checks_determinism,
                "Run each seed twice and compare the runs");

@@ -124,7 +124,9 @@ std::optional<DeliveryReport::Position> DeliveryReport::find_counted_position(
   }
   const uint32_t new_count = report_.count() - *ring.base_count;
   if (new_count == 0) {
-    return Position{};
+    const bool is_other_frame = has_key() && base_key.header_hash != 0 && !is_offloaded() &&
+                                !get_key().is_same_frame(base_key);
+    return is_other_frame ? std::nullopt : std::optional(Position{});
   }
   if (!is_counted()) {
     const SentPacket* packet = compat::find_digest_end(ring, report_, new_count, last_delivery);

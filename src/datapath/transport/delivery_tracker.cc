@@ -21,6 +21,8 @@ using protocol::visit_paths;
 constexpr size_t kSmallCapacityBytes = size_t{4} << 20;
 /// Counts that differ by more have different seeds.
 constexpr int32_t kMaxCountDistance = 1 << 24;
+/// Bounds the work for an ICMP error, which anyone can forge.
+constexpr int kMaxQuoteSearchCount = 4096;
 /// CPUs and GRO reorder the frames of different flows within about this time.
 constexpr Duration kOffloadReorderTime = 1ms;
 /// A frame that a marker has not found may be in a kernel's queue for this long, without a fault.
@@ -54,6 +56,19 @@ DeliveryTracker::PathLog& DeliveryTracker::get_log(PathId path) {
     logs_[path]->ring.base_count = count_seed_ != 0 ? std::optional(count_seed_) : std::nullopt;
   }
   return *logs_[path];
+}
+
+std::optional<Time> DeliveryTracker::find_send_time(PathId path, wire::Bytes quote) const {
+  const SentRing* ring = find_ring(path);
+  const wire::Bytes headers = wire::get_recorded_headers(quote);
+  const SentPacket* packet = ring != nullptr && !quote.empty() ? ring->head : nullptr;
+  for (int count = 0; packet != nullptr && count < kMaxQuoteSearchCount; ++count) {
+    if (std::ranges::equal(wire::get_recorded_headers(packet->get_bytes()), headers)) {
+      return packet->sent_at;
+    }
+    packet = packet->next;
+  }
+  return std::nullopt;
 }
 
 size_t DeliveryTracker::get_byte_count() const {
@@ -125,8 +140,7 @@ std::optional<DeliveryTracker::Position> DeliveryTracker::find_position(
   if (counted && (!is_final || !report.is_counted() || counted->is_end_of(ring))) {
     return counted;
   }
-  if (counted && counted->packet == nullptr && log.base <= Base::kExact &&
-      ring.uncopied_until == kDistantPast) {
+  if (counted && counted->packet == nullptr && log.base <= Base::kExact) {
     return counted;
   }
   if (counted &&
@@ -240,7 +254,7 @@ PathSet DeliveryTracker::on_lease_reply(const paths::Status& status, Time reques
     const PathId path = report.get_path();
     PathLog& log = get_log(path);
     if (log.ring.head == nullptr) {
-      // A lower count is outdated, or lacks evicted frames.
+      // A lower count is outdated.
       const bool is_behind =
           log.ring.base_count && report.is_counted() &&
           *log.ring.base_count - last_frame.count() <= static_cast<uint32_t>(kMaxCountDistance);

@@ -47,6 +47,9 @@ class DeliveryTracker {
     });
     return paths;
   }
+  /// When the path's unacknowledged frame was sent that begins with `quote`, as an ICMP error has
+  /// it.
+  std::optional<protocol::Time> find_send_time(protocol::PathId path, wire::Bytes quote) const;
   /// The memory of all rings.
   size_t get_byte_count() const;
   /// The paths on which a fence could discard a frame that would not be sent again.

@@ -97,6 +97,18 @@ bool RepairSender::on_tail_lost(PathId path, const SentPacket& copy) {
   return !copy.encapsulation->has_loss_repair || copy.sent_at > state.overtaken_until;
 }
 
+protocol::PathSet RepairSender::get_overtaken_paths() const {
+  protocol::PathSet paths = 0;
+  for (uint8_t port = 0; port < wire::kLaneCount; ++port) {
+    const PathId path = make_numbered_path(port);
+    if (states_[port].overtaken_until >
+        environment_.lanes.get_path(path).get_drained_until(environment_.session)) {
+      paths |= protocol::to_path_set(path);
+    }
+  }
+  return paths;
+}
+
 void RepairSender::on_lease_reply(const paths::Status& status, Time request_time) {
   budget_.on_round_trip(context_.now - request_time, context_.now);
   if (std::exchange(receiver_seed_, status.count_seed()) != status.count_seed()) {
@@ -272,6 +284,11 @@ std::optional<Time> RepairSender::continue_answer(Answer& answer) {
         session.request_heartbeat(wire::kGeneve, context_.now);
         resume_time = context_.now + protocol::RoundTripEstimator::kMinTimeout;
       }
+      break;
+    }
+    // The fence request has promised to repeat the path's frames, which a repair could prevent.
+    if (environment_.lanes.get_path(path).is_fence_requested()) {
+      resume_time = context_.now + protocol::RoundTripEstimator::kMinTimeout;
       break;
     }
     if (context_.now < budget_.get_send_time()) {

@@ -48,6 +48,9 @@ class RepairSender {
   /// has passed its numbers. Returns false if a repair may have delivered `copy` all the same.
   bool on_tail_lost(protocol::PathId path, const SentPacket& copy);
   void on_lease_reply(const paths::Status& status, protocol::Time request_time);
+  /// The paths on which a repair may have arrived without becoming the last frame. A fence does not
+  /// make their earlier frames repeatable.
+  protocol::PathSet get_overtaken_paths() const;
   /// Queues the answer, for send_repairs(). `request` is for this sender's stream.
   void on_request(paths::Retransmission request);
   /// Returns when to call it again.

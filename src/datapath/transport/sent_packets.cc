@@ -117,9 +117,8 @@ void SentPacketStore::free_packets(SentRing& ring, const SentPacket* end) {
 
 void SentPacketStore::evict_packet(SentRing& ring) {
   protocol::advance_time(ring.uncopied_until, ring.head->sent_at);
-  if (ring.base_count) {
-    *ring.base_count += ring.head->frame_count;
-  }
+  // The frame may or may not raise the receiver's count.
+  ring.base_count.reset();
   free_packets(ring, ring.head->next);
 }
 

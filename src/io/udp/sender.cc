@@ -135,11 +135,13 @@ size_t Sender::count_segments(Packets packets) const {
   const size_t limit =
       std::min({packets.size(), kMaxSegmentCount, kMaxDatagramSize / segment_size});
   size_t count = 1;
-  // Only the last segment may be shorter.
+  // Only the last segment may be shorter. A virtual link passes the datagram on whole, and a router
+  // then drops all of it if the first segment is too large.
   while (count < limit && get_payload_size(*packets[count - 1]) == segment_size) {
     const OutboundPacket& next = *packets[count];
     if (next.destination != first.destination || next.format != first.format ||
-        next.traffic_class != first.traffic_class || get_payload_size(next) > segment_size) {
+        next.traffic_class != first.traffic_class || get_payload_size(next) > segment_size ||
+        (next.is_control && get_payload_size(next) != segment_size)) {
       break;
     }
     ++count;

@@ -59,8 +59,19 @@ class ControlBudget {
     frame_credit_ = std::min<int64_t>(frame_credit_ + (sent_frame_count - counted_frame_count_),
                                       kCheckBurstSize * kFramesPerRequest);
     counted_frame_count_ = sent_frame_count;
-    return frame_credit_ > 0 || checks_by_time_.is_available(now);
+    return frame_credit_ > 0 || checks_by_time_.is_available(now) || silent_since_ != kNever;
   }
+  /// While no peer answers, the host's own link may be down, and every active peer is checked.
+  void on_reply_overdue(Time request_time) {
+    silent_since_ =
+        request_time > replied_at_ ? std::min(silent_since_, request_time) : silent_since_;
+  }
+  void on_reply(Time now) {
+    replied_at_ = now;
+    silent_since_ = kNever;
+  }
+  /// The time of the first overdue request after which no peer has answered, or kNever.
+  Time get_silent_since() const { return silent_since_; }
   void on_request_sent(Time now) {
     checks_by_time_.charge_unit(now);
     frame_credit_ =
@@ -122,6 +133,8 @@ class ControlBudget {
   int64_t frame_credit_ = 0;
   uint64_t counted_frame_count_ = 0;
   Time failed_at_ = kDistantPast;
+  Time replied_at_ = kDistantPast;
+  Time silent_since_ = kNever;
   /// 62 MB/s and 2 MB/s.
   Pacer urgent_probes_{Duration(16), 256 << 10};
   Pacer background_probes_{Duration(500), 16 << 10};

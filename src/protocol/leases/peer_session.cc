@@ -514,7 +514,8 @@ void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overl
     has_returned_ |= is_prompt && !is_in_doubt(target_) &&
                      now - kShortSilence > monitors_[target_].get_unanswered_since();
     if (reply.cookie.incarnation != cookie_.incarnation && cookie_.incarnation != 0) {
-      // The peer restarted, which explains every timeout.
+      // The peer restarted, which explains every timeout, and the loss of frames to a closed port.
+      resumed_at_ = closed_formats_ != 0 ? now : resumed_at_;
       for (FormatMonitor& monitor : monitors_) {
         monitor.on_peer_restart(request_time);
       }

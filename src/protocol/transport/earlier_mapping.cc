@@ -47,9 +47,10 @@ Time EarlierMapping::send_requests(LaneRecord& record, const PathEnvironment& en
     session.request_reply();
     return kNever;
   }
-  // The marker that lifts a fence must not overtake the frames that the fence is for.
-  const Time due_at =
-      std::max(record.get_mapping_start_time() + kPathTimeout, record.get_dscp_change_end());
+  // The marker that lifts a fence must not overtake the frames that the fence is for. They get
+  // the whole timeout, even if this host's clock is 1% fast.
+  const Time due_at = std::max(record.get_mapping_start_time() + kPathTimeout * 101 / 100,
+                               record.get_dscp_change_end());
   if (now < due_at) {
     return due_at;
   }

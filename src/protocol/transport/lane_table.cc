@@ -20,6 +20,8 @@ constexpr Duration kNarrowPathAge = 4s;
 /// leaves enough of them for the lanes.
 constexpr int kMaxQuarantinedPathCount = 4;
 
+constexpr Duration kSparePathTestInterval = 4s;
+
 /// Asking other paths for one byte more than the lane's MTU settles the frames of all sizes.
 uint16_t get_scan_size(const PathMtu& lane_mtu, uint16_t frame_size) {
   return lane_mtu.is_confirmed() ? lane_mtu.get_limit() + 1 : frame_size;
@@ -88,10 +90,10 @@ bool LaneTable::should_repeat(PathId id, const MissingFrame& frame, const PeerSe
   }
   const bool is_outage =
       frame.sent_at <= std::max({paused_at_, session.get_resumed_at(), path.get_failed_at()});
-  // Without another path, every frame would wait for the end of the quarantine.
-  return has_alternative(id, session, now) &&
-         (is_outage || (!frame.is_repeat &&
-                        std::popcount(get_quarantined_paths(now)) < kMaxQuarantinedPathCount));
+  // Without another path, every frame waits for the end of a quarantine. Only an outage's frames
+  // are worth that.
+  return is_outage || (!frame.is_repeat && has_alternative(id, session, now) &&
+                       std::popcount(get_quarantined_paths(now)) < kMaxQuarantinedPathCount);
 }
 
 void LaneTable::start_quarantine(PathId path) {
@@ -204,6 +206,15 @@ void LaneTable::add_scan_demands(const Lane& lane, Time now, PathDemands& demand
               });
 }
 
+PathId LaneTable::find_spare_path(wire::Format format) const {
+  const size_t last_port = record_.get_dscp_classes().get_range(0).count - 1;
+  size_t port = last_port;
+  while (port != 0 && paths_[make_path_id(format, port)].get_health() >= Path::Health::kDead) {
+    --port;
+  }
+  return make_path_id(format, port != 0 ? port : last_port);
+}
+
 PathId LaneTable::get_preferred_path(size_t lane, const PeerSession& session) const {
   const wire::Format format = session.get_target();
   // Toward an unmanaged peer, the hash is the only defence against a dead path.
@@ -211,8 +222,8 @@ PathId LaneTable::get_preferred_path(size_t lane, const PeerSession& session) co
     return make_path_id(format, lane);
   }
   if (spread_ == Spread::kWithSparePort) {
-    const size_t spare_port = record_.get_dscp_classes().get_range(0).count - 1;
-    return make_path_id(format, lane == spare_port ? 0 : lane);
+    const PathId path = make_path_id(format, lane);
+    return path == find_spare_path(format) ? make_path_id(format, 0) : path;
   }
   // The formats get different ports, so that a dead port costs only one of them.
   return make_path_id(format, record_.get_dscp_classes().get_range(lane).select_index(
@@ -263,6 +274,11 @@ PathId LaneTable::select_path(size_t index, const PeerSession& session, Time now
         candidates.push_back(make_path_id(format, port));
       }
     }
+  }
+  if (spread_ == Spread::kWithSparePort) {
+    // The spare path is the last choice, even of the lanes that are on it.
+    std::ranges::stable_partition(
+        candidates, [spare = find_spare_path(format)](PathId path) { return path != spare; });
   }
   const auto find_path = [&](const auto&... predicates) {
     auto best = candidates.end();
@@ -349,7 +365,7 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
   if (!may_pause || session.is_unleased() ||
       !session.get_monitor(session.get_target()).needs_reply()) {
     paused_paths_ = 0;
-  } else if (session.is_silent(kPathTimeout, now)) {
+  } else if (session.is_silent(demand.is_host_silent ? kFullWindowTimeout : kPathTimeout, now)) {
     paused_paths_ = kAllPaths;
   } else if (!session.is_peer_overloaded() && session.is_silent(kFullWindowTimeout, now) &&
              session.get_round_trip().get_latest() < kFullWindowTimeout) {
@@ -376,7 +392,7 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
   for (size_t index = 0; index < kLaneCount; ++index) {
     advance_lane(index, session, demand, now, changes);
     const Lane& lane = lanes_[index];
-    if (lane.get_phase() != Lane::Phase::kLeaving) {
+    if (lane.get_phase() != Lane::Phase::kLeaving || demand.may_repair) {
       changes.used_formats |= wire::to_set(get_format(lane.get_path()));
     }
     const Path& path = get_lane_path(index);
@@ -533,6 +549,14 @@ Time LaneTable::send_requests(const LaneDemand& demand, bool is_active,
     // Until a dead path is proven empty, a frame without a receipt may still be delivered.
     demands[path].needs_drain |= !paths_[path].is_healthy() && !paths_[path].is_drained(session);
   });
+  if (spread_ == Spread::kWithSparePort && demand.holding_lanes == 0 && !has_suspect_path() &&
+      session.can_send(session.get_target(), now)) {
+    // No frame would reveal that the spare path has died. During a fault, the lanes test it.
+    const PathId spare = find_spare_path(session.get_target());
+    const Path& path = edit_path(spare);
+    demands[spare].needs_answer |= is_active && !path.is_quarantined(now) &&
+                                   now - path.get_marked_until() >= kSparePathTestInterval;
+  }
   visit_paths(demand.probed_paths, [&](PathId path) { demands[path].needs_measurement = true; });
   if (paths_.select_paths([](const Path& path) { return path.get_mtu().needs_round(); }) != 0) {
     add_search_hints(demands, now);

@@ -49,8 +49,12 @@ struct LaneDemand {
   /// Paths with nearly as many unacknowledged frames as their receiver can request. Their lanes
   /// pause once a reply is overdue, but not before kFullWindowTimeout.
   PathSet full_window_paths = 0;
+  /// No peer has answered for kPathTimeout, so the same goes for all lanes.
+  bool is_host_silent = false;
   /// Lanes on which a classifier may send at any moment.
   LaneSet offloaded_lanes = 0;
+  /// The receiver may request frames again, which needs a lease even while their lane is leaving.
+  bool may_repair = false;
 };
 
 /// Maps one worker's lanes toward a peer to paths. Every change of path is the same three steps:
@@ -65,7 +69,8 @@ class LaneTable {
   enum class Fit : uint8_t { kFits, kTooBig, kUnknown };
   enum class Spread : uint8_t {
     kOnePort,
-    /// One port stays unused, so that the lanes have a path after an outage has hit all others.
+    /// One working port stays unused, so that the lanes have a path after an outage has hit all
+    /// others.
     kWithSparePort,
     kAllPorts,
   };
@@ -150,6 +155,8 @@ class LaneTable {
   void write_record();
   void restore_quarantines();
   PathSet get_quarantined_paths(Time now) const;
+  /// The last path of the default class that is not dead.
+  PathId find_spare_path(wire::Format format) const;
   /// See PathDemand.
   bool has_alternative(PathId path, const PeerSession& session, Time now) const;
   /// Toward an unmanaged peer, each lane of the earlier mapping took its own port in the old
