@@ -14,65 +14,57 @@ constexpr size_t kMaxEventCount = 50;
 /// The steps with which the controllers carry out a command. `overlayctl audit` lists them.
 constexpr std::array<std::string_view, 3> kRoutineActions = {"assign", "move-vm", "release-vni"};
 constexpr size_t kMaxProblemCount = 50;
-constexpr char kFallbackCell = '4';
-constexpr char kUnreachableCell = '5';
 
-struct HostColumn {
-  size_t index;
-  uint32_t underlay_mtu;
-};
-
-/// `formats` is an element of HostPeers.formats.
-char select_cell(uint32_t formats) {
-  if ((formats & kUnreachableFlag) != 0) {
-    return kUnreachableCell;
+/// Removes the hosts, and shortens every other list that grows with the fleet. Returns the full
+/// lengths, by field name.
+Json shorten_lists(api::FleetStatus& status) {
+  Json counts;
+  const google::protobuf::Reflection& reflection = *status.GetReflection();
+  for (int index = 0; index < status.GetDescriptor()->field_count(); ++index) {
+    if (const auto* field = status.GetDescriptor()->field(index); field->is_repeated()) {
+      counts[field->name()] = reflection.FieldSize(status, field);
+      while (std::cmp_greater(reflection.FieldSize(status, field), kMaxProblemCount)) {
+        reflection.RemoveLast(&status, field);
+      }
+    }
   }
-  if ((formats & kFallbackFlag) != 0) {
-    return kFallbackCell;
+  status.clear_hosts();
+  for (api::PathFinding& finding : *status.mutable_path_findings()) {
+    finding.clear_hosts();
   }
-  return static_cast<char>('0' + (wire::has_format(formats, wire::kOldFormat) ? 1 : 0) +
-                           (wire::has_format(formats, wire::kNewFormat) ? 2 : 0));
+  return counts;
 }
 
-/// Adds the format matrix, and the paths that carry less than both of their hosts are set to.
-void add_paths(const api::FleetStatus& status,
-               const absl::flat_hash_map<uint32_t, HostColumn>& columns,
-               const HostMessages<schema::HostPeers>& peers_by_host, Json& result) {
-  std::vector<std::string> rows(columns.size());
-  // (path MTU, source index, destination index)
-  std::vector<std::tuple<uint32_t, int, int>> narrow_paths;
-  for (const auto& [address, source] : columns) {
-    const auto entry = peers_by_host.find(status.hosts(static_cast<int>(source.index)).name());
-    if (entry == peers_by_host.end()) {
-      continue;
-    }
-    const schema::HostPeers& peers = *entry->second;
-    std::string& row = rows[source.index];
-    row.assign(columns.size(), '0');
-    for (int index = 0; index < peers.addresses_size(); ++index) {
-      const auto column = columns.find(peers.addresses(index));
-      if (column == columns.end()) {
-        continue;
-      }
-      const HostColumn& destination = column->second;
-      const uint32_t formats = peers.formats(index);
-      row[destination.index] = select_cell(formats);
-      if (const uint32_t mtu = peers.path_mtus(index);
-          mtu != 0 && mtu < std::min(source.underlay_mtu, destination.underlay_mtu)) {
-        narrow_paths.emplace_back(mtu, source.index, destination.index);
-      }
-    }
+uint64_t count_lost_pairs(const api::FleetStatus& status) {
+  uint64_t count = 0;
+  for (const api::PathFinding& finding : status.path_findings()) {
+    count += finding.symptom() != kSymptomNames.back() ? finding.pair_count() : 0;
   }
-  result["matrix"] = std::move(rows);
-  result["narrow_path_count"] = narrow_paths.size();
-  Json& listed = result["narrow_paths"] = Json::array();
-  std::ranges::sort(narrow_paths);
-  narrow_paths.resize(std::min(narrow_paths.size(), kMaxProblemCount));
-  for (const auto& [mtu, source, destination] : narrow_paths) {
-    listed.push_back({{"source", status.hosts(source).name()},
-                      {"destination", status.hosts(destination).name()},
-                      {"path_mtu", mtu}});
+  return count;
+}
+
+/// Releases the state between slices of the networks, because a commit waits for every reader.
+inventory::MtuReductions check_fleet_mtu(const Replica& replica) {
+  constexpr size_t kSliceSize = 4096;
+  std::vector<uint32_t> vnis;
+  const UnderlayMtus mtus = replica.read_state([&](const FleetState& state) {
+    for (const auto& [vni, entry] : state.inventory.get_networks()) {
+      vnis.push_back(vni);
+    }
+    return collect_underlay_mtus(state);
+  });
+  inventory::MtuReductions reductions;
+  for (size_t first = 0; first < vnis.size(); first += kSliceSize) {
+    replica.read_state([&](const FleetState& state) {
+      for (size_t index = first; index < std::min(first + kSliceSize, vnis.size()); ++index) {
+        if (const inventory::NetworkEntry* network = state.inventory.find_network(vnis[index])) {
+          check_network_mtu(
+              *network, mtus, [](uint32_t) { return true; }, reductions);
+        }
+      }
+    });
   }
+  return reductions;
 }
 
 Json select_events(const api::AuditLog& audit_log) {
@@ -89,24 +81,33 @@ Json select_events(const api::AuditLog& audit_log) {
 
 }  // namespace
 
-std::string make_dashboard_json(Replica& replica) {
-  absl::flat_hash_map<uint32_t, HostColumn> columns;
-  inventory::MtuReductions reductions;
-  const api::FleetStatus status = make_status(replica, [&](const FleetState& state) {
-    inventory::AddressSet addresses;
+std::string make_dashboard_json(Replica& replica, const DashboardQuery& query) {
+  std::vector<DashboardView::Host> hosts;
+  api::FleetStatus status = make_status(replica, [&](const FleetState& state) {
     for (const auto& [name, entry] : state.inventory.get_hosts()) {
       const uint32_t address = entry.host.address();
-      columns[address] = {addresses.size(), get_underlay_mtu(state, address)};
-      addresses.insert(address);
+      hosts.push_back({.address = address, .underlay_mtu = get_underlay_mtu(state, address)});
     }
-    reductions = check_switch_mtu(state, addresses);
   });
-
-  Json result = {{"version", 1},
+  HostMessages<schema::HostPeers> peers_by_host = replica.get_directory().get_peers();
+  for (int index = 0; index < status.hosts_size(); ++index) {
+    hosts[index].state = &status.hosts(index);
+    hosts[index].peers = peers_by_host[status.hosts(index).name()];
+  }
+  const DashboardView view(std::move(hosts));
+  Json result = {{"version", 2},
                  {"old_format", kOldFormatTitle},
                  {"new_format", kNewFormatTitle},
-                 {"status", schema::convert_to_json(status)}};
-  add_paths(status, columns, replica.get_directory().get_peers(), result);
+                 {"stages", view.format_stages()},
+                 {"matrix", view.make_matrix(query)},
+                 {"failing_pairs", view.list_failing_pairs(query.pair_search)},
+                 {"hosts", view.list_hosts(query.host_search)},
+                 {"host_errors", view.list_host_errors()},
+                 {"narrow_paths", view.list_narrow_paths()},
+                 {"lost_pair_count", count_lost_pairs(status)}};
+  result["status_counts"] = shorten_lists(status);
+  result["status"] = schema::convert_to_json(status);
+  const inventory::MtuReductions reductions = check_fleet_mtu(replica);
   result["mtu_reduction_count"] = reductions.get_networks().size();
   Json& listed = result["mtu_reductions"] = Json::array();
   for (const auto& [name, reduction] : reductions.get_networks()) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <openssl/crypto.h>
 
 #include "common/file.h"
@@ -30,6 +31,19 @@ bool is_authorized(const httplib::Request& request, const std::string& token) {
   }
   return presented.size() == token.size() &&
          CRYPTO_memcmp(presented.data(), token.data(), token.size()) == 0;
+}
+
+std::optional<DashboardQuery> parse_dashboard_query(const httplib::Request& request) {
+  DashboardQuery query = {.pair_search = request.get_param_value("pair_search"),
+                          .host_search = request.get_param_value("host_search")};
+  if (request.has_param("row") || request.has_param("column")) {
+    auto& [row, column] = query.zoom_origin.emplace();
+    if (!absl::SimpleAtoi(request.get_param_value("row"), &row) ||
+        !absl::SimpleAtoi(request.get_param_value("column"), &column)) {
+      return std::nullopt;
+    }
+  }
+  return query;
 }
 
 std::string read_token(const std::filesystem::path& path) {
@@ -82,8 +96,15 @@ HttpServer::HttpServer(Replica& replica, const common::Endpoint& endpoint,
   add_route("/", "text/html; charset=utf-8", [] { return kDashboardHtml; });
   add_route(R"(/dashboard\.css)", "text/css; charset=utf-8", [] { return kDashboardCss; });
   add_route(R"(/dashboard\.js)", "text/javascript; charset=utf-8", [] { return kDashboardJs; });
-  add_route("/api/dashboard", "application/json; charset=utf-8",
-            [&replica] { return make_dashboard_json(replica); });
+  server_->Get("/api/dashboard", [&replica](const httplib::Request& request,
+                                            httplib::Response& response) {
+    if (const std::optional<DashboardQuery> query = parse_dashboard_query(request)) {
+      response.set_content(make_dashboard_json(replica, *query), "application/json; charset=utf-8");
+    } else {
+      response.status = 400;
+      response.set_content("row and column must both be integers.\n", "text/plain");
+    }
+  });
   add_route("/metrics", "text/plain; version=0.0.4; charset=utf-8",
             [&replica] { return format_metrics(replica); });
 

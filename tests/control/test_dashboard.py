@@ -152,7 +152,7 @@ def test_empty_lists_say_what_is_unknown(cluster, browser):
     wait_until(lambda: get_text(browser, "problems") == "None")
     for name in ["pair", "host"]:
         browser.find_element(By.ID, f"{name}-search").send_keys("no-such-host")
-        assert get_text(browser, f"{name}s").endswith("No match")
+        wait_until(lambda: get_text(browser, f"{name}s").endswith("No match"))
 
     cluster.hosts["h1"].blocked_formats = {cluster.hosts["h2"].address: 1}
     cluster.run_ctl("stage", "expanded", "--all")
@@ -177,9 +177,10 @@ def test_keyboard_reaches_the_matrix_and_the_host_table(cluster, browser):
     wait_until(lambda: "h4 r2 192.0.2.4 connected legacy" in get_text(browser, "hosts"))
     press_keys(browser, Keys.TAB, Keys.DOWN, Keys.DOWN, Keys.RIGHT, Keys.RIGHT)
     assert get_text(browser, "cell") == "r1/h2 (legacy) → r2/h3 (legacy): no traffic"
-    press_keys(browser, *[Keys.TAB] * 7, "R2 connected", Keys.TAB, Keys.TAB)
-    assert [line.split()[0] for line in get_text(browser, "hosts").splitlines()] == [
-        "Host", "h3", "h4"]
+    press_keys(browser, *[Keys.TAB] * 7, "R2 connected")
+    wait_until(lambda: [line.split()[0] for line in get_text(browser, "hosts").splitlines()] == [
+        "Host", "h3", "h4"])
+    press_keys(browser, Keys.TAB, Keys.TAB)
     cluster.run_ctl("stage", "expanded", "--all", "--wait")
     wait_until(lambda: "legacy" not in get_text(browser, "hosts"))
     press_keys(browser, Keys.ENTER)
@@ -206,16 +207,19 @@ def test_thousand_hosts_are_grouped_and_fit_a_laptop_and_a_phone(make_cluster, b
                 for cell in [(5, 105), (5, 695), (905, 695)]] == [GENEVE, FALLBACK, VXLAN]
         assert "toward rack r17, 40 hosts" in get_text(browser, "problems")
         assert get_bounds(browser, "#matrix-panel")["bottom"] <= 768
+        assert len(cluster.fetch_page("/api/dashboard")) < 100_000
         save_screenshot(browser, "laptop")
         browser.find_element(By.ID, "pair-search").send_keys("h0100 h069")
-        assert get_text(browser, "pairs").count("(r17) fallback to VXLAN") == 10
+        wait_until(lambda: get_text(browser, "pairs").count("(r17) fallback to VXLAN") == 10)
         move_to_cell(browser, 105, 695, 1000).click().perform()
+        wait_until(browser.find_element(By.ID, "zoom-out").is_displayed)
         move_to_cell(browser, 10, 10, 20).perform()
         assert re.fullmatch(r"r02/h010\d \(switched\) → r17/h069\d \(legacy\): fallback to VXLAN",
                             get_text(browser, "cell"))
         save_screenshot(browser, "zoomed")
 
         browser.find_element(By.ID, "zoom-out").click()
+        wait_until(lambda: "A cell is up to" in get_text(browser, "matrix-range"))
         set_viewport(browser, 390, 2300)
         assert browser.execute_script("return document.documentElement.scrollWidth") <= 390
         assert get_bounds(browser, "#events td:last-child")["width"] > 300

@@ -5,9 +5,9 @@ const POLL_INTERVAL_MS = 2000;
 const STAGES = ['legacy', 'expanded', 'switched', 'committed', 'contracted', 'unconfirmed', 'unmanaged'];
 // Indexed by a matrix cell's digit. The last is for a sender that is connected to no controller.
 const CELL_COLORS = ['idle', 'old', 'new', 'both', 'fallback', 'unreachable', 'unknown'];
-const [IDLE, OLD, NEW, BOTH, FALLBACK, UNREACHABLE, UNKNOWN] = CELL_COLORS.keys();
-// More hosts than this are grouped into blocks, so that a cell stays several pixels wide.
-const MAX_CELL_COUNT = 100;
+const [IDLE, , , , FALLBACK, UNREACHABLE, UNKNOWN] = CELL_COLORS.keys();
+// The boundaries of more racks than this are not drawn.
+const MAX_RACK_COUNT = 100;
 const ZOOM_HOST_COUNT = 20;
 // The axes, in CSS pixels.
 const RACK_LABEL_WIDTH = 46;
@@ -19,25 +19,29 @@ const PATH_BLOCKER_REASONS = ['blocked_path', 'unreachable'];
 
 let data = null;
 let updateTime = null;
-// data.status.hosts, ordered by rack and name. Each also has its `index` in the matrix.
-let hosts = [];
-// The first row and column in `hosts` while zoomed in, else null.
+// Hosts are numbered in the order of their racks and names.
+// The first row and column while zoomed in, else null.
 let zoomOrigin = null;
-// The indexes in `hosts` of the pair under the pointer or the keyboard's cursor, or null.
+// The row and column of the pair under the pointer or the keyboard's cursor, or null.
 let selection = null;
+// Ends the pause between two requests.
+let endPause = () => {};
 
 const getElement = (id) => document.getElementById(id);
 const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 const formatCount = (count) => count.toLocaleString('en-US');
 const formatTime = (date) => `${date.toISOString().slice(0, 19).replace('T', ' ')} UTC`;
 const formatRange = (lowest, highest) => (lowest === highest ? lowest : `${lowest} to ${highest}`);
-const getStage = (host) => (host.is_managed ? host.confirmed_stage || 'unconfirmed' : 'unmanaged');
+const getStage = (index) => STAGES[data.stages[index]];
 const clamp = (value, lowest, highest) => Math.max(lowest, Math.min(value, highest));
 const getKindLabel = (kind) => ['no traffic', data.old_format, data.new_format, 'both',
-  `fallback to ${data.old_format}`, 'losing frames', 'no report'][kind];
+  `fallback to ${getFallbackFormat()}`, 'losing frames', 'no report'][kind];
 
-function getKind(source, destination) {
-  return source.is_connected ? Number(data.matrix[source.index][destination.index] ?? IDLE) : UNKNOWN;
+// After a rollback, the pairs on which the old format is blocked keep the new one.
+function getFallbackFormat() {
+  const formats = [data.old_format, data.new_format].filter((format) =>
+    data.status.path_findings.some(({summary}) => summary.endsWith(`fell back to ${format}`)));
+  return formats.join(' or ') || data.old_format;
 }
 
 function createElement(tag, text = '') {
@@ -102,8 +106,7 @@ function drawSummary(status) {
     `revision ${status.revision}`,
   ].join(' · ');
   getElement('updated').textContent = `Last update ${formatTime(updateTime)}`;
-  const lostCount = status.path_findings.filter((finding) => finding.symptom !== 'fallback')
-      .reduce((total, finding) => total + finding.pair_count, 0);
+  const lostCount = data.lost_pair_count;
   drawWarnings([
     !status.is_store_available && `etcd is unavailable. This is the last known state. ${status.store_error}`,
     status.is_recovering && 'The store was restored. Stages are being read back from the hosts.',
@@ -119,7 +122,7 @@ function needsRolloutBanner({rollout, is_settled: isSettled}) {
 }
 
 function drawStages(status) {
-  const counts = STAGES.map((stage) => [stage, hosts.filter((host) => getStage(host) === stage).length]);
+  const counts = STAGES.map((stage, digit) => [stage, data.stages.split(digit).length - 1]);
   replaceContent('stage-bar', ...counts.filter(([, count]) => count > 0).map(([stage, count]) => {
     const segment = createElement('div');
     Object.assign(segment.style, {flex: count, background: getColor(stage)});
@@ -133,6 +136,8 @@ function drawStages(status) {
     (rollout.reason && !needsRolloutBanner(status) ? `; ${rollout.reason}` : '');
 }
 
+const countOmitted = (field) => data.status_counts[field] - data.status[field].length;
+
 function drawProblems(status) {
   const rows = [
     ...status.path_findings.map(({symptom, summary}) => [symptom === 'fallback' ? symptom : 'loss', summary]),
@@ -140,12 +145,14 @@ function drawProblems(status) {
     ...status.blockers.filter(({reason}) => PATH_BLOCKER_REASONS.includes(reason))
         .map(({detail}) => ['path check', detail]),
     ...status.absent_hosts.map((name) => ['absent', `${name} is down or cut off from the controllers`]),
-    ...hosts.filter((host) => host.error).map((host) => ['error', `${host.name}: ${host.error}`]),
+    ...data.host_errors.rows.map((text) => ['error', text]),
     ...status.bad_paths.map((path) => [`${path.cause} path`,
       `${path.source} → ${path.destination}, ${path.format} from source port ${path.source_port}` +
       (path.path_mtu ? `, MTU ${path.path_mtu}` : '')]),
   ];
-  drawTable('problems', rows, {totalCount: rows.length + status.bad_path_count - status.bad_paths.length});
+  const omittedCount = countOmitted('path_findings') + countOmitted('absent_hosts') +
+      data.host_errors.count - data.host_errors.rows.length + status.bad_path_count - status.bad_paths.length;
+  drawTable('problems', rows, {totalCount: rows.length + omittedCount});
 }
 
 function drawLists({status, events, narrow_paths: paths, mtu_reductions: reductions, ...counts}) {
@@ -154,118 +161,70 @@ function drawLists({status, events, narrow_paths: paths, mtu_reductions: reducti
   const blockers = isWaiting ? currentBlockers : status.next_stage_blockers;
   getElement('blockers-title').textContent =
     isWaiting || !status.next_stage ? 'Blockers' : `Blockers of the next stage, ${status.next_stage}`;
-  drawTable('blockers', blockers.map(({host, reason, detail}) => [host, reason, detail]));
+  drawTable('blockers', blockers.map(({host, reason, detail}) => [host, reason, detail]), {
+    totalCount: blockers.length +
+        (isWaiting ? countOmitted('blockers') + countOmitted('move_blockers') : countOmitted('next_stage_blockers')),
+  });
   drawTable('mtu-problems', [
-    ...paths.map((path) => [`${path.source} → ${path.destination}`, `the path carries only ${path.path_mtu} bytes`]),
+    ...paths.rows.map((path) => [`${path.source} → ${path.destination}`, `the path carries only ${path.path_mtu} bytes`]),
     ...reductions.map((network) => [
       `network ${network.network}`,
       `${data.new_format} lowers ${network.vm} from ${network.current_mtu} to ${network.reduced_mtu}; ` +
       `needs underlay MTU ${network.required_underlay_mtu}`]),
-  ], {totalCount: counts.narrow_path_count + counts.mtu_reduction_count});
+  ], {totalCount: paths.count + counts.mtu_reduction_count});
   drawTable('events', events.map((event) => [formatTime(new Date(event.time)), event.action,
     event.actor === 'controller' ? event.detail : `${event.actor}: ${event.detail}`]).reverse());
 }
 
-// Returns a function that tells whether a text has every word of the search field.
-function makeMatcher(id) {
-  const words = getElement(id).value.toLowerCase().split(/\s+/).filter(Boolean);
-  return (text) => words.every((word) => text.toLowerCase().includes(word));
+function drawPairs({rows, count}) {
+  drawTable('pairs', rows.map(([pair, kind]) => [pair, getKindLabel(kind)]),
+      {totalCount: count, emptyText: describeEmptySearch('pair-search')});
 }
 
-function drawPairs() {
-  const isMatch = makeMatcher('pair-search');
-  const names = hosts.map((host) => host.name + (host.rack ? ` (${host.rack})` : ''));
-  const rows = [];
-  for (const kind of [UNREACHABLE, FALLBACK]) {
-    hosts.forEach((source, row) => {
-      if (!data.matrix[source.index].includes(kind)) return;
-      hosts.forEach((destination, column) => {
-        if (getKind(source, destination) !== kind) return;
-        const pair = `${names[row]} → ${names[column]}`;
-        if (isMatch(pair)) rows.push([pair, getKindLabel(kind)]);
-      });
-    });
-  }
-  drawTable('pairs', rows, {emptyText: describeEmptySearch('pair-search')});
-}
-
-function describeHost(host) {
-  const connection = host.is_connected ? 'connected' : 'absent';
-  const unmanagedKind = host.is_exempt ? 'exempt' : 'unmanaged';
-  const stage = host.confirmed_stage || `unconfirmed: ${formatRange(host.lowest_stage, host.highest_stage)}`;
-  return [host.name, host.rack, host.address, host.is_managed ? connection : unmanagedKind,
-    host.is_managed ? stage : '', host.is_managed && host.target !== host.confirmed_stage ? `→ ${host.target}` : '',
-    [host.software_version, ...host.formats].join(' '), host.error];
-}
-
-function drawHosts() {
-  const isMatch = makeMatcher('host-search');
-  const rows = hosts.map(describeHost).filter((cells) => isMatch(cells.join(' ')));
-  drawTable('hosts', rows.slice(0, MAX_ROW_COUNT).map(([name, ...cells]) => [createElement('button', name), ...cells]), {
-    totalCount: rows.length,
+function drawHosts({rows, count}) {
+  drawTable('hosts', rows.map(({cells: [name, ...cells]}) => [createElement('button', name), ...cells]), {
+    totalCount: count,
     headings: ['Host', 'Rack', 'Address', 'Connection', 'Stage', 'Pending target', 'Build', 'Error'],
     emptyText: describeEmptySearch('host-search'),
   });
 }
 
-// Splits the hosts from `first` to `end` into runs of at most `maxSize` hosts of one rack.
-function splitHosts(first, end, maxSize) {
-  const runs = [];
-  for (let index = first; index < end; ++index) {
-    const last = runs.at(-1);
-    if (last && last.end - last.first < maxSize && hosts[last.first].rack === hosts[index].rack) {
-      ++last.end;
-    } else {
-      runs.push({first: index, end: index + 1});
-    }
+// Merges the consecutive blocks of each rack.
+function listRacks(blocks) {
+  const racks = [];
+  for (const block of blocks) {
+    if (racks.at(-1)?.rack === block.rack) racks.at(-1).end = block.end; else racks.push({...block});
   }
-  return runs;
+  return racks;
 }
 
 // Returns the rows' and the columns' axis, each with its blocks, its racks and its scale.
 function getView() {
   const canvas = getElement('matrix');
-  const hostCount = zoomOrigin ? Math.min(ZOOM_HOST_COUNT, hosts.length) : hosts.length;
-  const blockSize = Math.max(1, Math.ceil(hostCount / MAX_CELL_COUNT));
-  const hasHostLabels = hostCount <= ZOOM_HOST_COUNT || hosts.every((host) => !host.rack);
-  const margin = (hosts.some((host) => host.rack) ? RACK_LABEL_WIDTH : 0) +
-      (hasHostLabels ? HOST_LABEL_WIDTH : 0) + STAGE_STRIP_WIDTH;
-  const makeAxis = (origin, length) => {
-    const first = clamp(origin, 0, hosts.length - hostCount);
+  const {rows, columns} = data.matrix;
+  const hostCount = rows.length > 0 ? rows.at(-1).end - rows[0].first : 0;
+  const hasRacks = [...rows, ...columns].some((block) => block.rack);
+  const hasHostLabels = hostCount <= ZOOM_HOST_COUNT || !hasRacks;
+  const margin = (hasRacks ? RACK_LABEL_WIDTH : 0) + (hasHostLabels ? HOST_LABEL_WIDTH : 0) + STAGE_STRIP_WIDTH;
+  const makeAxis = (blocks, length) => {
+    const first = blocks[0]?.first ?? 0;
     const hostSize = (length - margin) / hostCount;
     return {
       first,
       end: first + hostCount,
-      blocks: splitHosts(first, first + hostCount, blockSize),
-      racks: splitHosts(first, first + hostCount, Infinity),
+      blocks,
+      racks: listRacks(blocks),
       getEdge: (index) => Math.round(margin + (index - first) * hostSize),
       getIndex: (offset) => first + Math.floor((offset - margin) / hostSize),
     };
   };
   return {
-    blockSize,
+    isZoomed: hostCount < data.stages.length,
     hasHostLabels,
     margin,
-    rows: makeAxis(zoomOrigin?.row ?? 0, canvas.clientHeight),
-    columns: makeAxis(zoomOrigin?.column ?? 0, canvas.clientWidth),
+    rows: makeAxis(rows, canvas.clientHeight),
+    columns: makeAxis(columns, canvas.clientWidth),
   };
-}
-
-// Returns the number of pairs of each kind between two runs of hosts.
-function countPairs(sources, destinations) {
-  const counts = CELL_COLORS.map(() => 0);
-  for (let row = sources.first; row < sources.end; ++row) {
-    for (let column = destinations.first; column < destinations.end; ++column) {
-      counts[getKind(hosts[row], hosts[column])] += 1;
-    }
-  }
-  return counts;
-}
-
-// One failing pair colors its whole block.
-function selectKind(counts) {
-  return [UNREACHABLE, FALLBACK, BOTH].find((kind) => counts[kind] > 0) ??
-      ((counts[OLD] > 0 ? OLD : IDLE) | (counts[NEW] > 0 ? NEW : IDLE) || (counts[UNKNOWN] > 0 ? UNKNOWN : IDLE));
 }
 
 // Draws the racks, names and stages left of the rows, or, turned by a quarter, above the columns.
@@ -278,7 +237,7 @@ function drawAxis(context, view, axis) {
     for (const run of runs) {
       const middle = (axis.getEdge(run.first) + axis.getEdge(run.end)) / 2;
       if (middle >= freeOffset) {
-        context.fillText(hosts[run.first][field], right - 3, direction * middle, width - 4);
+        context.fillText(run[field], right - 3, direction * middle, width - 4);
         freeOffset = middle + LINE_HEIGHT;
       }
     }
@@ -286,7 +245,7 @@ function drawAxis(context, view, axis) {
   context.save();
   context.rotate(direction < 0 ? Math.PI / 2 : 0);
   for (let index = axis.first; index < axis.end; ++index) {
-    context.fillStyle = stageColors[getStage(hosts[index])];
+    context.fillStyle = stageColors[getStage(index)];
     const size = Math.max(1, axis.getEdge(index + 1) - axis.getEdge(index));
     context.fillRect(stripStart, direction * axis.getEdge(index), STAGE_STRIP_WIDTH - 2, direction * size);
   }
@@ -296,7 +255,7 @@ function drawAxis(context, view, axis) {
   context.fillStyle = getColor('muted');
   if (view.hasHostLabels) drawLabels(axis.blocks, 'name', stripStart, HOST_LABEL_WIDTH);
   context.fillStyle = '#0004';
-  if (axis.racks.length <= MAX_CELL_COUNT) {
+  if (axis.racks.length <= MAX_RACK_COUNT) {
     const length = Math.max(context.canvas.clientWidth, context.canvas.clientHeight);
     axis.racks.slice(1).forEach((rack) => context.fillRect(
         view.hasHostLabels ? 0 : stripStart, direction * axis.getEdge(rack.first), length, direction));
@@ -318,12 +277,11 @@ function getRectangle(view, sources, destinations) {
 }
 
 function describeBlocks(sources, destinations) {
-  const describeRun = ({first, end}) => (hosts[first].rack ? `${hosts[first].rack}/` : '') + (end - first === 1 ?
-    `${hosts[first].name} (${getStage(hosts[first])})` : `${hosts[first].name}…${hosts[end - 1].name}`);
-  const counts = countPairs(sources, destinations);
-  const isOnePair = counts.reduce((total, count) => total + count) === 1;
-  const kinds = counts.flatMap((count, kind) => (count === 0 ? [] : [(isOnePair ? '' : `${count} `) + getKindLabel(kind)]));
-  return `${describeRun(sources)} → ${describeRun(destinations)}: ${kinds.join(', ')}`;
+  const describeBlock = ({first, end, rack, name, last_name: lastName}) =>
+    (rack ? `${rack}/` : '') + (end - first === 1 ? `${name} (${getStage(first)})` : `${name}…${lastName}`);
+  const {rows, columns, cells} = data.matrix;
+  const kind = cells[rows.indexOf(sources)][columns.indexOf(destinations)];
+  return `${describeBlock(sources)} → ${describeBlock(destinations)}: ${getKindLabel(kind)}`;
 }
 
 function drawMatrix() {
@@ -334,8 +292,8 @@ function drawMatrix() {
   context.scale(devicePixelRatio, devicePixelRatio);
   const view = getView();
   const colors = CELL_COLORS.map(getColor);
-  const cells = view.rows.blocks.flatMap((sources) => view.columns.blocks.map((destinations) =>
-    [selectKind(countPairs(sources, destinations)), getRectangle(view, sources, destinations)]));
+  const cells = view.rows.blocks.flatMap((sources, row) => view.columns.blocks.map((destinations, column) =>
+    [Number(data.matrix.cells[row][column]), getRectangle(view, sources, destinations)]));
   // Failing cells come last, because cells under a pixel wide cover each other.
   const isFailing = ([kind]) => Number(kind === FALLBACK || kind === UNREACHABLE);
   for (const [kind, [left, top, width, height]] of cells.sort((first, second) => isFailing(first) - isFailing(second))) {
@@ -353,15 +311,15 @@ function drawMatrix() {
   }
   const description = blocks ? describeBlocks(...blocks) : '';
   if (getElement('cell').textContent !== description) getElement('cell').textContent = description;
+  const blockSize = data.matrix.block_size;
   getElement('matrix-range').textContent = 'Rows send, columns receive.' +
-    (view.blockSize > 1 ? ` A cell is up to ${view.blockSize} × ${view.blockSize} hosts.` : '') +
-    (!zoomOrigin && hosts.length > ZOOM_HOST_COUNT ? ' Click or press Enter to zoom.' : '');
-  getElement('zoom-out').hidden = !zoomOrigin;
+    (blockSize > 1 ? ` A cell is up to ${blockSize} × ${blockSize} hosts.` : '') +
+    (!view.isZoomed && data.stages.length > ZOOM_HOST_COUNT ? ' Click or press Enter to zoom.' : '');
+  getElement('zoom-out').hidden = !view.isZoomed;
 }
 
 function drawMatrixLegend() {
-  const allHosts = {first: 0, end: hosts.length};
-  drawLegend('formats', countPairs(allHosts, allHosts).map((count, kind) =>
+  drawLegend('formats', data.matrix.pair_counts.map((count, kind) =>
     [CELL_COLORS[kind], getKindLabel(kind) + (kind === IDLE || kind === UNKNOWN ? '' : ` ${formatCount(count)}`)]));
 }
 
@@ -378,27 +336,28 @@ function selectPairAtPointer(event) {
 }
 
 function zoomToSelection() {
-  if (selection && hosts.length > ZOOM_HOST_COUNT) {
+  if (selection && data.stages.length > ZOOM_HOST_COUNT) {
     zoomOrigin = {row: selection.row - ZOOM_HOST_COUNT / 2, column: selection.column - ZOOM_HOST_COUNT / 2};
+    endPause();
   }
   drawMatrix();
 }
 
 function zoomOut() {
   zoomOrigin = null;
-  drawMatrix();
+  endPause();
 }
 
 function handleMatrixKey(event) {
   const steps = {ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1]}[event.key];
   if (event.key === 'Enter') zoomToSelection();
   if (event.key === 'Escape') zoomOut();
-  if (!steps || hosts.length === 0) return;
+  if (!steps || data.stages.length === 0) return;
   event.preventDefault();
   const view = getView();
   const blocks = findSelectedBlocks(view);
   const [row, column] = blocks ?
-    blocks.map(({first, end}, axis) => clamp([first - 1, first, end][steps[axis] + 1], 0, hosts.length - 1)) :
+    blocks.map(({first, end}, axis) => clamp([first - 1, first, end][steps[axis] + 1], 0, data.stages.length - 1)) :
     [view.rows.first, view.columns.first];
   selection = {row, column};
   if (findSelectedBlocks(view)) drawMatrix(); else zoomToSelection();
@@ -406,7 +365,7 @@ function handleMatrixKey(event) {
 
 function showHostInMatrix(event) {
   if (event.target.tagName !== 'BUTTON') return;
-  const index = hosts.findIndex((host) => host.name === event.target.textContent);
+  const {index} = data.hosts.rows.find(({cells}) => cells[0] === event.target.textContent);
   selection = {row: index, column: index};
   zoomToSelection();
   getElement('matrix').focus();
@@ -419,30 +378,42 @@ function describeFailure(response, error) {
   return `The controller's answer cannot be shown (${error.message}).`;
 }
 
-async function refreshPage() {
+const formatQuery = () => String(new URLSearchParams(
+    {...zoomOrigin, pair_search: getElement('pair-search').value, host_search: getElement('host-search').value}));
+
+async function refreshPage(query) {
   let response;
   try {
     // location.origin has no user:password part, which fetch() would refuse.
-    response = await fetch(new URL('api/dashboard', location.origin + location.pathname),
+    response = await fetch(new URL(`api/dashboard?${query}`, location.origin + location.pathname),
         {headers: {'X-Requested-With': 'fetch'}, signal: AbortSignal.timeout(10000)});
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
     data = await response.json();
     updateTime = new Date();
-    const collator = new Intl.Collator('en', {numeric: true});
-    hosts = data.status.hosts.map((host, index) => ({...host, index})).sort((left, right) =>
-      collator.compare(left.rack, right.rack) || collator.compare(left.name, right.name));
     drawSummary(data.status);
     drawStages(data.status);
     drawProblems(data.status);
     drawLists(data);
-    drawPairs();
-    drawHosts();
+    drawPairs(data.failing_pairs);
+    drawHosts(data.hosts);
     drawMatrixLegend();
     drawMatrix();
   } catch (error) {
     drawWarnings([`${describeFailure(response, error)} This page is out of date.`]);
   }
-  setTimeout(refreshPage, POLL_INTERVAL_MS);
+}
+
+// One request runs at a time, so typing into a search field does not load the controller.
+async function pollController() {
+  for (;;) {
+    const query = formatQuery();
+    await refreshPage(query);
+    if (query !== formatQuery()) continue;
+    await new Promise((resolve) => {
+      endPause = resolve;
+      setTimeout(resolve, POLL_INTERVAL_MS);
+    });
+  }
 }
 
 for (const [target, type, listener] of [
@@ -454,11 +425,11 @@ for (const [target, type, listener] of [
   }],
   [getElement('matrix'), 'keydown', handleMatrixKey],
   [getElement('zoom-out'), 'click', zoomOut],
-  [getElement('pair-search'), 'input', drawPairs],
-  [getElement('host-search'), 'input', drawHosts],
+  [getElement('pair-search'), 'input', () => endPause()],
+  [getElement('host-search'), 'input', () => endPause()],
   [getElement('hosts'), 'click', showHostInMatrix],
   [window, 'resize', drawMatrix],
 ]) {
   target.addEventListener(type, (event) => data && listener(event));
 }
-refreshPage();
+pollController();

@@ -1,5 +1,6 @@
 #include "controller/rollout/preflight.h"
 
+#include "controller/rollout/peer_sampler.h"
 #include "controller/transport/mtu_check.h"
 #include "controller/transport/path_evidence.h"
 #include "controller/transport/path_prober.h"
@@ -33,20 +34,6 @@ struct Participants {
 /// By source name and destination address.
 using Probes = std::map<std::string, std::map<uint32_t, schema::ProbeSummary>>;
 
-/// Spreads the sample evenly over the peers, from an offset that depends on the host. So in a
-/// network that spans the fleet every host is probed about equally often, and by few at a time.
-std::vector<uint32_t> sample_peers(std::vector<uint32_t> peers, uint32_t own_address,
-                                   size_t max_count) {
-  const size_t count = max_count == 0 ? peers.size() : std::min(max_count, peers.size());
-  std::ranges::sort(peers);
-  const size_t offset = std::ranges::lower_bound(peers, own_address) - peers.begin();
-  std::vector<uint32_t> sample(count);
-  for (size_t index = 0; index < count; ++index) {
-    sample[index] = peers[(offset + index * peers.size() / count) % peers.size()];
-  }
-  return sample;
-}
-
 Participants select_participants(const FleetState& state, const Presence& presence,
                                  schema::Stage target, api::PreflightReport& report) {
   Participants participants;
@@ -73,15 +60,14 @@ Participants select_participants(const FleetState& state, const Presence& presen
 
 ProbePlan plan_probes(const FleetState& state, const Participants& participants,
                       uint32_t max_peer_count, api::PreflightReport& report) {
+  PeerSampler sampler(state.inventory,
+                      [&](uint32_t address) { return participants.traits.contains(address); });
   ProbePlan plan;
   for (const auto& [name, entry] : state.inventory.get_hosts()) {
-    const inventory::AddressSet all_peers = state.inventory.find_peers(entry);
-    report.set_pair_count(report.pair_count() + all_peers.size());
-    std::vector<uint32_t> peers;
-    std::ranges::copy_if(all_peers, std::back_inserter(peers),
-                         [&](uint32_t address) { return participants.traits.contains(address); });
-    if (participants.addresses.contains(name) && !peers.empty()) {
-      plan[name] = sample_peers(std::move(peers), entry.host.address(), max_peer_count);
+    PeerSampler::Sample sample = sampler.sample_peers(entry, max_peer_count);
+    report.set_pair_count(report.pair_count() + sample.peer_count);
+    if (participants.addresses.contains(name) && !sample.addresses.empty()) {
+      plan[name] = std::move(sample.addresses);
     }
   }
   return plan;
@@ -165,13 +151,14 @@ uint32_t get_path_mtu(const schema::ProbeSummary& probe, wire::Format format) {
 
 /// Checks each VM against each measured path from its host to another host of its network.
 void check_networks(const FleetState& state, const Probes& probes, api::PreflightReport& report) {
+  const UnderlayMtus mtus = collect_underlay_mtus(state);
   inventory::MtuReductions reductions;
   std::map<std::pair<uint32_t, uint32_t>, uint32_t> narrow_paths;
   for (const auto& [vni, entry] : state.inventory.get_networks()) {
     if (entry.port_counts.size() < 2) {
       continue;
     }
-    const uint32_t configured_mtu = get_underlay_mtu(state, entry);
+    const uint32_t configured_mtu = get_underlay_mtu(mtus, entry);
     const schema::Network& network = entry.network;
     for (const auto& vm_entry : entry.vms_by_mac) {
       const schema::Vm& vm = *vm_entry.second;

@@ -20,9 +20,6 @@ wire::Format get_target_format(const FleetState& state, const schema::Vm& vm) {
   return target >= schema::STAGE_SWITCHED ? wire::kNewFormat : wire::kOldFormat;
 }
 
-/// By host address.
-using HostMtus = absl::flat_hash_map<uint32_t, uint32_t>;
-
 /// What a change does to the VMs that a network keeps.
 struct NetworkChange {
   /// Null if the network's own entry stays.
@@ -35,7 +32,7 @@ struct NetworkChange {
 
 std::map<uint32_t, NetworkChange> group_by_network(const inventory::Inventory& inventory,
                                                    const schema::InventoryChange& change,
-                                                   const HostMtus& listed_mtus) {
+                                                   const UnderlayMtus& listed_mtus) {
   std::map<uint32_t, NetworkChange> networks;
   if (!listed_mtus.empty()) {
     for (const auto& [vni, entry] : inventory.get_networks()) {
@@ -103,36 +100,54 @@ uint32_t get_underlay_mtu(const FleetState& state, uint32_t host_address) {
   return mtu != 0 ? mtu : kNominalUnderlayMtu;
 }
 
-uint32_t get_underlay_mtu(const FleetState& state, const inventory::NetworkEntry& network) {
+UnderlayMtus collect_underlay_mtus(const FleetState& state) {
+  UnderlayMtus mtus;
+  for (const auto& [name, entry] : state.inventory.get_hosts()) {
+    mtus[entry.host.address()] = get_underlay_mtu(state, entry.host.address());
+  }
+  return mtus;
+}
+
+uint32_t get_underlay_mtu(const UnderlayMtus& mtus, const inventory::NetworkEntry& network) {
   uint32_t mtu = inventory::kMaxMtu;
   for (const auto& [address, port_count] : network.port_counts) {
-    mtu = std::min(mtu, get_underlay_mtu(state, address));
+    const auto entry = mtus.find(address);
+    mtu = std::min(mtu, entry != mtus.end() ? entry->second : kNominalUnderlayMtu);
   }
   return mtu;
 }
 
+void check_network_mtu(const inventory::NetworkEntry& network, const UnderlayMtus& mtus,
+                       absl::FunctionRef<bool(uint32_t address)> is_selected,
+                       inventory::MtuReductions& reductions) {
+  if (network.port_counts.size() < 2) {
+    return;
+  }
+  const uint32_t mtu = get_underlay_mtu(mtus, network);
+  for (const auto& [mac, vm] : network.vms_by_mac) {
+    if (is_selected(inventory::get_final_location(*vm))) {
+      reductions.check_vm(*vm, network.network,
+                          inventory::get_usable_mtu(*vm, network.network, wire::kOldFormat, mtu),
+                          mtu);
+    }
+  }
+}
+
 inventory::MtuReductions check_switch_mtu(const FleetState& state,
                                           const inventory::AddressSet& host_addresses) {
+  const UnderlayMtus mtus = collect_underlay_mtus(state);
   inventory::MtuReductions reductions;
   for (const auto& [vni, entry] : state.inventory.get_networks()) {
-    if (entry.port_counts.size() < 2) {
-      continue;
-    }
-    const uint32_t mtu = get_underlay_mtu(state, entry);
-    for (const auto& [mac, vm] : entry.vms_by_mac) {
-      if (host_addresses.contains(inventory::get_final_location(*vm))) {
-        reductions.check_vm(*vm, entry.network,
-                            inventory::get_usable_mtu(*vm, entry.network, wire::kOldFormat, mtu),
-                            mtu);
-      }
-    }
+    check_network_mtu(
+        entry, mtus, [&](uint32_t address) { return host_addresses.contains(address); },
+        reductions);
   }
   return reductions;
 }
 
 inventory::MtuReductions check_change_mtu(const FleetState& state,
                                           const schema::InventoryChange& change) {
-  HostMtus listed_mtus;
+  UnderlayMtus listed_mtus;
   for (const schema::Host& host : change.hosts()) {
     const inventory::HostEntry* entry = state.inventory.find_host(host.address());
     if (host.underlay_mtu() != 0 &&
