@@ -20,16 +20,6 @@ namespace {
 /// Creating a guest's devices is a burst of changes, and each check lists all devices.
 constexpr auto kDeviceChangeDelay = std::chrono::milliseconds(100);
 
-std::set<uint32_t> list_device_vnis() {
-  std::set<uint32_t> vnis;
-  for (const Link& link : Netlink().list_links()) {
-    if (link.vxlan) {
-      vnis.insert(link.vxlan->vni);
-    }
-  }
-  return vnis;
-}
-
 void set_revisions(schema::HostStatus& status, uint64_t revision) {
   status.set_applied_revision(revision);
   status.set_saved_revision(revision);
@@ -56,6 +46,16 @@ void check_close_status(const grpc::Status& status) {
 }
 
 }  // namespace
+
+std::set<uint32_t> list_device_vnis() {
+  std::set<uint32_t> vnis;
+  for (const Link& link : Netlink().list_links()) {
+    if (link.vxlan) {
+      vnis.insert(link.vxlan->vni);
+    }
+  }
+  return vnis;
+}
 
 Agent::Agent(std::string host_name, daemon::ControllerConfig controller, SyncOptions options,
              schema::AgentMode mode, const std::optional<PortWatchOptions>& port_options)
@@ -95,6 +95,14 @@ schema::Hello Agent::make_hello() {
   for (const uint32_t vni : announced_vnis_) {
     hello.add_networks()->set_vni(vni);
   }
+  hello.set_can_resume(true);
+  for (const auto& [vni, network] : tables_.get_networks()) {
+    if (!network.name().empty()) {
+      schema::Network& entry = *hello.add_networks();
+      entry.set_vni(vni);
+      entry.set_name(network.name());
+    }
+  }
   return hello;
 }
 
@@ -125,7 +133,7 @@ bool Agent::apply_events() {
   bool has_changed = false;
   for (const Event& event : events) {
     if (const auto* status = std::get_if<grpc::Status>(&event)) {
-      are_tables_current_ = false;
+      are_tables_current_ = is_stream_stale_ = false;
       close_status_ = *status;
       if (port_watch_) {
         port_watch_->on_stream_closed();
@@ -136,6 +144,14 @@ bool Agent::apply_events() {
       continue;
     }
     const auto& message = std::get<schema::ControllerMessage>(event);
+    if (message.has_resumption() && (message.resumption().revision() != tables_.get_revision() ||
+                                     message.resumption().history_id() != history_id_)) {
+      is_stream_stale_ = true;
+      client_.close_stream();
+    }
+    if (is_stream_stale_) {
+      continue;
+    }
     if (message.has_assignment()) {
       history_id_ = message.assignment().revision_history_id();
     }
@@ -148,13 +164,7 @@ bool Agent::apply_events() {
     if (port_watch_) {
       port_watch_->on_tables(message.tables());
     }
-    if (message.tables().is_snapshot()) {
-      known_vnis_.clear();
-    }
-    for (const schema::Network& network : message.tables().networks()) {
-      known_vnis_.insert(network.vni());
-    }
-    tables_.apply_update(message.tables());
+    update_tables(message);
     has_changed = are_tables_current_ = true;
     close_status_.reset();
   }
@@ -162,6 +172,27 @@ bool Agent::apply_events() {
     client_.set_hello(make_hello());
   }
   return has_changed && are_tables_current_;
+}
+
+void Agent::update_tables(const schema::ControllerMessage& message) {
+  schema::TableUpdate update = message.tables();
+  if (message.has_resumption()) {
+    // The stream's first tables list again those that still exist.
+    for (const auto& [vni, network] : tables_.get_networks()) {
+      if (network.name().empty()) {
+        update.add_removed_networks(vni);
+      }
+    }
+    tables_.apply_resumption(std::move(update));
+  } else {
+    tables_.apply_update(update);
+  }
+  if (message.has_resumption() || message.tables().is_snapshot()) {
+    known_vnis_.clear();
+  }
+  for (const auto& [vni, network] : tables_.get_networks()) {
+    known_vnis_.insert(vni);
+  }
 }
 
 std::optional<SyncResult> Agent::apply_tables() {

@@ -13,6 +13,9 @@
 
 namespace overlay::adopt {
 
+/// The VNIs of this machine's VXLAN devices.
+std::set<uint32_t> list_device_vnis();
+
 class Agent {
  public:
   using Clock = std::chrono::steady_clock;
@@ -36,6 +39,7 @@ class Agent {
   void wait_for_events(Clock::time_point deadline, bool follows_devices);
   /// Returns true if the tables have changed.
   bool apply_events();
+  void update_tables(const schema::ControllerMessage& message);
   schema::Hello make_hello();
   /// Applies the tables to the kernel and reports the result, as HostSync::apply_view().
   std::optional<SyncResult> apply_tables();
@@ -58,6 +62,7 @@ class Agent {
   std::optional<PortWatch> port_watch_;
   Clock::time_point check_time_;
 
+  /// A network without a name is one for which the host has a device but no VM.
   daemon::TableSet tables_;
   /// The networks that the stream has had. One that leaves the tables still has entries.
   std::set<uint32_t> known_vnis_;
@@ -66,6 +71,8 @@ class Agent {
   /// The addresses of the moving VMs, whose entries are checked as soon as they change.
   std::set<uint64_t> watched_macs_;
   uint64_t history_id_ = 0;
+  /// The stream has resumed from other tables than `tables_`, and is being closed.
+  bool is_stream_stale_ = false;
   /// The open stream has sent `tables_`. Older ones could undo what the kernel has learned.
   bool are_tables_current_ = false;
   /// Why the last stream or attempt ended, unless tables have come since.

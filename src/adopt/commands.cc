@@ -184,7 +184,8 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
 void run_adoption_command(const Arguments& arguments, decltype(take_over_host) command,
                           std::string_view owner_name) {
   const HostView view =
-      build_host_view(ctl::OperatorClient(arguments.client).get_host_inventory(arguments.host_name),
+      build_host_view(ctl::OperatorClient(arguments.client)
+                          .get_host_inventory(arguments.host_name, list_device_vnis()),
                       arguments.host_name);
   AdoptionOptions options = arguments.adoption;
   for (const std::string& text : arguments.ignored_macs) {

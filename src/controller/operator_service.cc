@@ -151,6 +151,19 @@ void require_open_formats(const Replica& replica, api::WaitResponse& response) {
   response.set_is_done(blockers.empty());
 }
 
+schema::InventorySpec make_requested_spec(const inventory::Inventory& inventory,
+                                          const api::InventoryRequest& request) {
+  if (!request.is_for_one_host()) {
+    return inventory.make_spec();
+  }
+  std::set<uint32_t> vnis(request.further_vnis().begin(), request.further_vnis().end());
+  if (const inventory::HostEntry* host =
+          inventory.find_host(request.held_inventory().host_name())) {
+    vnis.insert(host->vnis.begin(), host->vnis.end());
+  }
+  return inventory.make_spec(vnis);
+}
+
 void add_stage_warnings(const Replica& replica, api::ChangeResponse& response) {
   const std::vector<api::PathFinding> findings = replica.read_path_telemetry().locate_failures();
   for (size_t index = 0; index < std::min(findings.size(), kMaxListedProblemCount); ++index) {
@@ -301,7 +314,7 @@ grpc::Status OperatorService::GetInventory(grpc::ServerContext* context,
                            describe_rejoin_wait(awaited_hosts) +
                                "; overlayctl export --stale prints the store's inventory");
       }
-      schema::InventorySpec spec = state.inventory.make_spec();
+      schema::InventorySpec spec = make_requested_spec(state.inventory, *request);
       if (state.lost_revision == 0) {
         const uint64_t revision = state.inventory.get_revision();
         spec.mutable_version()->set_revision(revision);

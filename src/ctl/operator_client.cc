@@ -260,9 +260,12 @@ schema::InventorySpec OperatorClient::get_inventory(bool allows_stale) {
   return call(&Stub::GetInventory, request, kLongCallTimeout);
 }
 
-schema::InventorySpec OperatorClient::get_host_inventory(const std::string& host_name) {
+schema::InventorySpec OperatorClient::get_host_inventory(const std::string& host_name,
+                                                         const std::set<uint32_t>& further_vnis) {
   api::InventoryRequest request;
   request.mutable_held_inventory()->set_host_name(host_name);
+  request.set_is_for_one_host(true);
+  request.mutable_further_vnis()->Add(further_vnis.begin(), further_vnis.end());
   return call(&Stub::GetInventory, request, kLongCallTimeout);
 }
 

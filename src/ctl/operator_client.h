@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <chrono>
+#include <set>
 
 #include "common/credentials.h"
 #include "schema/operator_api.grpc.pb.h"
@@ -55,9 +56,10 @@ class OperatorClient {
   /// Returns a replica's last known state if none reaches etcd within 5 s.
   api::FleetStatus get_status();
   schema::InventorySpec get_inventory(bool allows_stale = false);
-  /// The inventory from which that host gets its tables. Unlike an export, it awaits no absent
-  /// host.
-  schema::InventorySpec get_host_inventory(const std::string& host_name);
+  /// Every host, and the networks of that host or in `further_vnis`. Unlike an export, it awaits no
+  /// absent host.
+  schema::InventorySpec get_host_inventory(const std::string& host_name,
+                                           const std::set<uint32_t>& further_vnis);
   api::AuditLog get_audit_log(uint32_t limit);
   api::PreflightReport run_preflight(const api::PreflightRequest& request);
   api::TraceResponse trace(const api::TraceRequest& request);

@@ -351,18 +351,30 @@ schema::InventoryChange Inventory::make_snapshot() const {
 }
 
 schema::InventorySpec Inventory::make_spec() const {
+  std::set<uint32_t> vnis;
+  for (const auto& [vni, entry] : networks_) {
+    vnis.insert(vni);
+  }
+  return make_spec(vnis);
+}
+
+schema::InventorySpec Inventory::make_spec(const std::set<uint32_t>& vnis) const {
   schema::InventorySpec spec;
   for (const auto& [name, entry] : hosts_) {
     *spec.add_hosts() = entry.host;
   }
-  for (const auto& [vni, entry] : networks_) {
-    *spec.add_networks() = entry.network;
-  }
-  for (const auto& [name, vm] : vms_) {
-    schema::VmSpec& vm_spec = *spec.add_vms();
-    *vm_spec.mutable_vm() = vm;
-    vm_spec.set_network(networks_.at(vm.vni()).network.name());
-    vm_spec.set_host(hosts_by_address_.at(get_final_location(vm))->host.name());
+  for (const uint32_t vni : vnis) {
+    const NetworkEntry* entry = find_network(vni);
+    if (entry == nullptr) {
+      continue;
+    }
+    *spec.add_networks() = entry->network;
+    for (const auto& [mac, vm] : entry->vms_by_mac) {
+      schema::VmSpec& vm_spec = *spec.add_vms();
+      *vm_spec.mutable_vm() = *vm;
+      vm_spec.set_network(entry->network.name());
+      vm_spec.set_host(hosts_by_address_.at(get_final_location(*vm))->host.name());
+    }
   }
   std::sort(spec.mutable_networks()->pointer_begin(), spec.mutable_networks()->pointer_end(),
             [](const auto* left, const auto* right) { return left->name() < right->name(); });

@@ -94,6 +94,8 @@ class Inventory {
   schema::InventoryChange make_snapshot() const;
   /// Sorted by name. A moving VM is listed on its new host.
   schema::InventorySpec make_spec() const;
+  /// The same with every host, but only those of the networks `vnis` that exist, and their VMs.
+  schema::InventorySpec make_spec(const std::set<uint32_t>& vnis) const;
   /// The hosts whose tables `change` alters.
   AddressSet find_affected_hosts(const schema::InventoryChange& change) const;
   /// The other hosts that share a network with `host`.
