@@ -10,6 +10,7 @@ namespace overlay::controller {
 namespace {
 
 using google::protobuf::util::MessageDifferencer;
+using protocol::HostRollout;
 
 schema::HostRecord encode_host(const std::string& name, const protocol::HostRollout& host) {
   schema::HostRecord record;
@@ -28,6 +29,8 @@ schema::HostRecord encode_host(const std::string& name, const protocol::HostRoll
   record.set_is_read_back(host.is_read_back);
   record.set_lost_epoch(host.lost_epoch);
   record.set_reported_epoch(host.reported_epoch);
+  record.set_keeps_new_format(host.keeps_new_format);
+  record.set_needs_complete_check(host.needs_complete_check);
   return record;
 }
 
@@ -45,7 +48,9 @@ protocol::HostRollout decode_host(const schema::HostRecord& record) {
           .needs_readback = record.needs_readback(),
           .is_read_back = record.is_read_back(),
           .lost_epoch = record.lost_epoch(),
-          .reported_epoch = record.reported_epoch()};
+          .reported_epoch = record.reported_epoch(),
+          .keeps_new_format = record.keeps_new_format(),
+          .needs_complete_check = record.needs_complete_check()};
 }
 
 schema::FleetRecord encode_fleet(const protocol::Rollout& rollout, uint64_t lost_revision) {
@@ -58,6 +63,26 @@ schema::FleetRecord encode_fleet(const protocol::Rollout& rollout, uint64_t lost
   record.set_generation(rollout.generation);
   record.set_lost_revision(lost_revision);
   return record;
+}
+
+/// Calls `visit` with the name and both states of each host that differs. A state is null if its
+/// rollout lacks the host. Both maps are traversed once, without a search.
+void visit_changed_hosts(const protocol::Rollout& before, const protocol::Rollout& after,
+                         const auto& visit) {
+  auto old_entry = before.hosts.begin();
+  for (const auto& [name, host] : after.hosts) {
+    for (; old_entry != before.hosts.end() && old_entry->first < name; ++old_entry) {
+      visit(old_entry->first, &old_entry->second, nullptr);
+    }
+    const bool is_new = old_entry == before.hosts.end() || old_entry->first != name;
+    if (const protocol::HostRollout* old_host = is_new ? nullptr : &(old_entry++)->second;
+        is_new || *old_host != host) {
+      visit(name, old_host, &host);
+    }
+  }
+  for (; old_entry != before.hosts.end(); ++old_entry) {
+    visit(old_entry->first, &old_entry->second, nullptr);
+  }
 }
 
 /// Whether a backup with plan `before` could start or undo a wave, which `after` does not permit.
@@ -195,19 +220,26 @@ void Decision::renew_epochs_of_withdrawn_steps() {
   if (rollout->is_frozen()) {
     return;
   }
-  const bool affects_all_hosts = is_plan_restricted(state.plan, *plan);
   std::vector<std::string> names;
-  for (const auto& [name, host] : rollout->hosts) {
-    const auto entry = state.rollout.hosts.find(name);
-    if (entry == state.rollout.hosts.end() || entry->second.epoch != host.epoch) {
-      continue;
+  if (is_plan_restricted(state.plan, *plan)) {
+    for (const auto& [name, host] : rollout->hosts) {
+      const auto entry = state.rollout.hosts.find(name);
+      if (host.is_managed && entry != state.rollout.hosts.end() &&
+          entry->second.epoch == host.epoch) {
+        names.push_back(name);
+      }
     }
-    const schema::Stage old_target = entry->second.target;
-    const bool is_step_withdrawn = (old_target > host.stage && host.target < old_target) ||
-                                   (old_target < host.stage && host.target > old_target);
-    if (host.is_managed && (affects_all_hosts || is_step_withdrawn)) {
-      names.push_back(name);
-    }
+  } else {
+    visit_changed_hosts(
+        state.rollout, *rollout,
+        [&](const std::string& name, const HostRollout* before, const HostRollout* host) {
+          if (before != nullptr && host != nullptr && host->is_managed &&
+              before->epoch == host->epoch &&
+              ((before->target > host->stage && host->target < before->target) ||
+               (before->target < host->stage && host->target > before->target))) {
+            names.push_back(name);
+          }
+        });
   }
   rollout.edit().renew_epochs(names);
 }
@@ -217,14 +249,14 @@ void Decision::advance_rollout() {
     return checked_hosts.contains(name);
   };
   if (stage_limits == nullptr) {
-    rollout.edit().advance(has_passed_gate, may_commit);
+    rollout.edit().advance(has_passed_gate, may_commit, sampled_hosts);
     return;
   }
   RequestedStages limits = *stage_limits;
   limits.add_requests(change);
   // The barriers permit each of the steps without the others.
   protocol::Rollout advanced = *rollout;
-  advanced.advance(has_passed_gate, may_commit);
+  advanced.advance(has_passed_gate, may_commit, sampled_hosts);
   for (auto& [name, host] : rollout.edit().hosts) {
     if (const protocol::HostRollout& next = advanced.hosts.at(name);
         next.stage < host.stage ||
@@ -241,28 +273,26 @@ void Decision::finish_rollout() {
     advance_rollout();
   }
   std::map<schema::Stage, std::vector<std::string>> assigned_hosts;
-  for (const auto& [name, host] : rollout->hosts) {
-    const auto previous = state.rollout.hosts.find(name);
-    if (previous == state.rollout.hosts.end() || previous->second.epoch != host.epoch) {
-      assigned_hosts[host.stage].push_back(name);
-    }
-  }
+  visit_changed_hosts(
+      state.rollout, *rollout,
+      [&](const std::string& name, const HostRollout* before, const HostRollout* host) {
+        if (host != nullptr && (before == nullptr || before->epoch != host->epoch)) {
+          assigned_hosts[host->stage].push_back(name);
+        }
+      });
   for (const auto& [stage, names] : assigned_hosts) {
     record_event("assign", fmt::format("stage {} to {} in epoch {}", get_stage_name(stage),
                                        inventory::describe_names("host", names), rollout->epoch));
   }
   renew_epochs_of_withdrawn_steps();
-  for (const auto& [name, host] : rollout->hosts) {
-    const auto previous = state.rollout.hosts.find(name);
-    if (previous == state.rollout.hosts.end() || previous->second != host) {
-      *change.add_hosts() = encode_host(name, host);
-    }
-  }
-  for (const auto& [name, host] : state.rollout.hosts) {
-    if (!rollout->hosts.contains(name)) {
-      change.add_removed_hosts(name);
-    }
-  }
+  visit_changed_hosts(state.rollout, *rollout,
+                      [&](const std::string& name, const HostRollout*, const HostRollout* host) {
+                        if (host != nullptr) {
+                          *change.add_hosts() = encode_host(name, *host);
+                        } else {
+                          change.add_removed_hosts(name);
+                        }
+                      });
 }
 
 bool Decision::finish() {

@@ -100,6 +100,8 @@ struct Decision {
   uint64_t lost_revision;
   /// The hosts whose paths have just passed the check that their next stage needs.
   std::set<std::string> checked_hosts;
+  /// Those of them whose check has left out some idle pairs.
+  std::set<std::string> sampled_hosts;
   /// Every managed host is connected, which the step to `committed` needs.
   bool may_commit = false;
   /// If false, only a rollout command assigns stages.

@@ -426,7 +426,8 @@ class CommandHandler {
           "host", host.name(),
           fmt::format("it cannot be unmanaged until it {}has confirmed stage legacy{}",
                       is_absent ? "is connected and " : "",
-                      is_absent ? "; if no overlayd runs on it, use host unmanage --force" : ""),
+                      is_absent ? "; if no overlayd runs on it, use host unmanage --force"
+                                : "; run stage legacy for that host"),
           RequestError::kRefused);
     }
   }
@@ -531,7 +532,9 @@ class CommandHandler {
     decision_.rollout.edit().forced_stage = command.is_forced() ? stage : schema::STAGE_LEGACY;
     std::vector<std::string> names;
     for (auto& [name, host] : decision_.rollout.edit().hosts) {
-      if (std::max(host.target, host.highest) > stage) {
+      if (std::max(host.target, host.highest) > stage ||
+          (command.is_forced() && stage < schema::STAGE_SWITCHED &&
+           host.has_new_format_fallback())) {
         host.target = std::min(host.target, stage);
         names.push_back(name);
       }

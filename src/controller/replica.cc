@@ -149,7 +149,7 @@ void Replica::process_inbox(Inbox& inbox) {
     lost_state_.reset();
   }
   // Hosts first: their Hello may reveal a restore, which operator commands must not overlook.
-  const bool has_new_confirmation = sessions_.collect_reports(state_, inbox.reporting_hosts);
+  has_new_confirmation_ |= sessions_.collect_reports(state_, inbox.reporting_hosts);
   admit_candidates(inbox.candidates);
   inbox.candidates.clear();
   sessions_.add_table_queries(state_, inbox.table_queries);
@@ -168,8 +168,11 @@ void Replica::process_inbox(Inbox& inbox) {
   const bool is_tick = run_periodic_work(Clock::now());
   follow_ports(is_tick);
   const bool advances_rollout = is_tick && std::exchange(may_advance_rollout_, false);
-  const bool has_rollout_event =
-      path_gate_.collect_round(Clock::now()) || is_tick || has_new_confirmation;
+  // A commit of confirmations takes time in proportion to the fleet, and conflicts with the other
+  // replicas' edits. While more are about to follow, it waits for the tick.
+  const bool has_rollout_event = path_gate_.collect_round(Clock::now()) || is_tick ||
+                                 (has_new_confirmation_ && !sessions_.has_unsent_assignments());
+  has_new_confirmation_ &= !has_rollout_event;
   if (has_rollout_event || !state_.inventory.get_moves().empty()) {
     commit_decision([&](Decision& decision) {
       // These steps take time in proportion to the fleet.
@@ -181,8 +184,12 @@ void Replica::process_inbox(Inbox& inbox) {
         } else {
           wave_driver_.decide(decision, health_, directory_, Clock::now());
         }
-        decision.checked_hosts = path_gate_.get_passed_hosts(state_);
-        decision.may_commit = decision.rollout->is_commit_pending() &&
+        path_gate_.add_passed_hosts(decision);
+        if (!is_commit_pending_) {
+          is_commit_pending_ = state_.rollout.is_commit_pending();
+        }
+        decision.may_commit = (decision.rollout.is_edited() ? decision.rollout->is_commit_pending()
+                                                            : *is_commit_pending_) &&
                               find_absent_hosts(state_, *directory_.get_presence()).empty();
       }
       if (advances_rollout) {
@@ -192,8 +199,8 @@ void Replica::process_inbox(Inbox& inbox) {
     });
     sessions_.send_updates(state_);
   }
-  if (std::exchange(is_path_gate_stale_, false) || is_tick) {
-    path_gate_.update_check(state_, Clock::now());
+  if (is_path_gate_stale_ || is_tick) {
+    path_gate_.update_check(state_, std::exchange(is_path_gate_stale_, false), Clock::now());
   }
   sessions_.publish_presence(ephemeral_store_);
   saved_position_.save_position(state_);
@@ -371,6 +378,7 @@ void Replica::apply_change(const schema::StateChange& change, store::LogPosition
   if (change.has_fleet() || !change.hosts().empty() || !change.removed_hosts().empty() ||
       !change.processes().empty()) {
     may_advance_rollout_ = is_path_gate_stale_ = true;
+    is_commit_pending_.reset();
   }
   if (std::ranges::any_of(change.requests(), &schema::RequestRecord::confirms_store)) {
     rejoin_wait_.end_wait("an operator has confirmed it");

@@ -145,6 +145,9 @@ class Replica : public HostStreamListener {
   std::optional<RequestedStages> stage_limits_;
   /// The rollout has changed since the path gate last saw it.
   bool is_path_gate_stale_ = true;
+  /// Of the committed rollout. Empty after a change, until it is needed.
+  std::optional<bool> is_commit_pending_;
+  bool has_new_confirmation_ = false;
   /// Set from the reload that found a restore until the store has recorded it.
   std::optional<ReplacedState> lost_state_;
   /// The store may have been replaced since this replica last issued a revision or an epoch.

@@ -47,9 +47,13 @@ void CommandRunner::start_check(const schema::Command& command) {
   if (command.reachability().format() >= wire::kFormatCount) {
     return on_result_(make_result(command, "the format is unknown"));
   }
+  std::set<wire::Ipv4Address> active_peers;
+  for (const schema::PeerReport& peer : host_.data_plane->summarize_peers()) {
+    active_peers.insert(peer.address());
+  }
   checks_.try_emplace(command.id(), command.reachability(),
                       select_echo_peers(command.reachability(), host_.state.get_tables(),
-                                        host_.state.get_address()),
+                                        host_.state.get_address(), active_peers),
                       get_monotonic_time());
   advance_checks();
 }

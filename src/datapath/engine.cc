@@ -67,14 +67,15 @@ bool Engine::Implementation::drain_forbidden_frames() {
   const Time horizon = context.now - protocol::kSilenceDuration;
   bool is_drained = stage.allows_unleased || context.last_unleased <= horizon;
   for (wire::Format format : wire::kFormats) {
+    const bool is_last_resort = wire::has_format(context.policy.last_resort_formats, format);
     if (context.last_sent[format] <= horizon ||
-        wire::has_format(stage.accepted_formats | context.policy.sent_formats |
-                             context.policy.last_resort_formats,
-                         format)) {
+        wire::has_format(stage.accepted_formats | context.policy.sent_formats, format) ||
+        (is_last_resort && format == wire::kOldFormat)) {
       continue;
     }
     for (const auto& [address, peer] : pipeline.tables.get_peers()) {
       is_drained &= peer->get_inbound().is_exempt() ||
+                    (is_last_resort && peer->get_session().get_target() == format) ||
                     peer->get_session().get_last_sent(format) <= horizon ||
                     peer->release_format(format, protocol::kDistantPast);
     }
@@ -86,8 +87,9 @@ void Engine::Implementation::check_assignment() {
   const Time now = pipeline.context.now;
   const bool is_drained = drain_forbidden_frames();
   complete_operation();
-  const wire::FormatSet usable_formats =
-      pipeline.responder.get_open_formats() | pipeline.context.policy.sent_formats;
+  const wire::FormatSet usable_formats = pipeline.responder.get_open_formats() |
+                                         pipeline.context.policy.sent_formats |
+                                         pipeline.context.policy.last_resort_formats;
   is_in_effect = is_drained && pipeline.responder.get_close_time() == kNever &&
                  std::ranges::none_of(pipeline.tables.get_peers(), [&](const auto& entry) {
                    Peer& peer = *entry.second;
@@ -166,18 +168,20 @@ wire::FormatSet Engine::get_open_formats() const {
   const Pipeline& pipeline = implementation_->pipeline;
   const Context& context = pipeline.context;
   return pipeline.responder.get_open_formats() | context.policy.sent_formats |
-         (implementation_->is_in_effect ? 0 : implementation_->get_recent_formats());
+         (implementation_->is_in_effect && !implementation_->assignment.keeps_new_format()
+              ? 0
+              : implementation_->get_recent_formats());
 }
 
 wire::FormatSet Engine::Implementation::get_recent_formats() const {
   const Context& context = pipeline.context;
-  wire::FormatSet formats = context.policy.last_resort_formats;
+  wire::FormatSet formats = is_in_effect ? 0 : context.policy.last_resort_formats;
   for (wire::Format format : wire::kFormats) {
     const auto uses_format = [&](const auto& entry) {
       return entry.second->get_session().get_expiry(format) > context.now ||
              wire::has_format(entry.second->get_unconfirmed_formats(), format);
     };
-    if (context.now - context.last_sent[format] < protocol::kSilenceDuration ||
+    if ((!is_in_effect && context.now - context.last_sent[format] < protocol::kSilenceDuration) ||
         std::ranges::any_of(pipeline.tables.get_peers(), uses_format)) {
       formats |= wire::to_set(format);
     }

@@ -189,6 +189,7 @@ void derive_fleet_target(Rollout& rollout) {
 
 void change_managed_flag(Rollout& rollout, HostRollout& host, bool is_managed) {
   host.is_managed = is_managed;
+  host.keeps_new_format = false;
   assign_stage(host, STAGE_LEGACY, ++rollout.epoch);
   if (std::exchange(host.needs_readback, false)) {
     derive_fleet_target(rollout);
@@ -271,6 +272,7 @@ void read_back_assignment(Rollout& rollout, HostRollout& host, const schema::Ass
                     ? STAGE_CONTRACTED
                     : saved.stage();
   host.confirmed_epoch = rollout.epoch;
+  host.keeps_new_format = saved.keeps_new_format();
   assign_stage(host, host.target, ++rollout.epoch);
   // The host may not have confirmed `saved`, and its disk may hold the step before, on either side.
   if (!rollout.is_finalized) {
@@ -353,6 +355,7 @@ void Rollout::set_fleet_target(Stage target) {
   fleet_target = target;
   for (auto& [name, host] : hosts) {
     host.target = target;
+    host.needs_complete_check = false;
   }
 }
 
@@ -360,7 +363,13 @@ void Rollout::set_target(std::span<const std::string> names, Stage target) {
   check_target_is_allowed(*this, target);
   Rollout updated = *this;
   for (const std::string& name : names) {
-    get_host(updated, name).target = target;
+    HostRollout& host = get_host(updated, name);
+    host.target = target;
+    host.needs_complete_check = target == STAGE_LEGACY;
+    // The host takes the step down again, behind that check.
+    if (host.needs_complete_check && host.stage == STAGE_LEGACY && host.has_new_format_fallback()) {
+      assign_stage(host, schema::STAGE_EXPANDED, updated.epoch = epoch + 1);
+    }
   }
   for (const auto& [name, host] : updated.hosts) {
     if (!names.empty() && !host.is_exempt &&
@@ -557,7 +566,7 @@ void Rollout::confirm(const std::string& name, const schema::Assignment& assignm
 }
 
 bool Rollout::advance(const std::function<bool(const std::string&)>& has_passed_gate,
-                      bool may_commit) {
+                      bool may_commit, const std::set<std::string>& sampled_hosts) {
   if (is_finalized || is_frozen()) {
     return false;
   }
@@ -568,7 +577,16 @@ bool Rollout::advance(const std::function<bool(const std::string&)>& has_passed_
     if (next != host.stage && (may_commit || !is_commit_step(host.stage, next)) &&
         (!has_passed_gate || !find_gate_format(*this, host.stage, next) || has_passed_gate(name))) {
       epoch = next_epoch;
+      if (next < host.stage) {
+        host.keeps_new_format =
+            find_gate_format(*this, host.stage, next) && sampled_hosts.contains(name);
+      }
       assign_stage(host, next, epoch);
+    } else if (is_rollback_forced && forced_stage < STAGE_SWITCHED &&
+               host.has_new_format_fallback()) {
+      epoch = next_epoch;
+      host.keeps_new_format = false;
+      assign_stage(host, host.stage, epoch);
     }
   }
   is_rollback_forced = is_rollback_forced && std::ranges::any_of(hosts, [](const auto& entry) {
@@ -606,6 +624,7 @@ schema::Assignment Rollout::get_assignment(const std::string& name) const {
   assignment.set_stage(host.stage);
   assignment.set_finalized(is_finalized);
   assignment.set_generation(generation);
+  assignment.set_keeps_new_format(host.has_new_format_fallback());
   return assignment;
 }
 

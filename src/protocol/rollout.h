@@ -58,7 +58,15 @@ struct HostRollout {
   uint64_t lost_epoch = 0;
   /// The epoch that the host last confirmed, if `confirmed_epoch` was raised without it. Else 0.
   uint64_t reported_epoch = 0;
+  /// Its last step down passed a check of only some pairs. See schema::Assignment.
+  bool keeps_new_format = false;
+  /// The host was selected for `legacy`, as for a hand-back, and must close the new format to all.
+  bool needs_complete_check = false;
 
+  /// Whether the host may use the new format below `switched`.
+  bool has_new_format_fallback() const {
+    return keeps_new_format && stage < schema::STAGE_SWITCHED && !lacks_format(wire::kNewFormat);
+  }
   bool is_confirmed() const { return confirmed_epoch == epoch; }
   /// False until the host has joined.
   bool lacks_format(wire::Format format) const {
@@ -68,8 +76,8 @@ struct HostRollout {
   /// One that is only paused would deliver them after the frames that follow in the old format, and
   /// one that is absent may have restarted, which opens the new format.
   bool can_become_unmanaged(bool is_connected, bool is_daemon_stopped) const {
-    const bool has_closed_new_format =
-        is_connected && is_confirmed() && stage == schema::STAGE_LEGACY;
+    const bool has_closed_new_format = is_connected && is_confirmed() &&
+                                       stage == schema::STAGE_LEGACY && !has_new_format_fallback();
     return !is_managed || build_formats == 0 || has_closed_new_format ||
            (!is_connected && is_daemon_stopped);
   }
@@ -172,9 +180,10 @@ struct Rollout {
   /// Moves every host one step toward its target where the barriers permit. Call after any command
   /// or event. Returns whether an assignment changed.
   /// `has_passed_gate`, if given, is a further barrier for the hosts of find_gated_hosts().
-  /// Without `may_commit`, no host steps up to `committed`.
+  /// Without `may_commit`, no host steps up to `committed`. The check of `sampled_hosts` has left
+  /// out some idle pairs.
   bool advance(const std::function<bool(const std::string& name)>& has_passed_gate = {},
-               bool may_commit = true);
+               bool may_commit = true, const std::set<std::string>& sampled_hosts = {});
   /// Whether the barriers permit a host that step.
   bool is_commit_pending() const;
   /// The barriers never let two hosts need different formats.

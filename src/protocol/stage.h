@@ -29,6 +29,14 @@ inline constexpr std::array<StageInfo, schema::Stage_ARRAYSIZE> kStageInfo = {{
     {"contracted", wire::to_set(wire::kNewFormat), wire::to_set(wire::kNewFormat), false},
 }};
 
+/// What a pair may use, beyond the formats of its stage, if it can exchange nothing in those.
+inline wire::FormatSet get_fallback_formats(const schema::Assignment& assignment) {
+  if (assignment.stage() == schema::STAGE_CONTRACTED && !assignment.finalized()) {
+    return wire::to_set(wire::kOldFormat);
+  }
+  return assignment.keeps_new_format() ? wire::to_set(wire::kNewFormat) : 0;
+}
+
 /// How long a starting build must wait before it is live. `previous_open_formats` is what the last
 /// process on this boot recorded; without a record, leases for any format may be outstanding.
 inline Duration get_start_delay(wire::FormatSet build_formats,

@@ -21,6 +21,8 @@ enum class Capability : uint8_t {
   kEcho = 9,
   /// Decodes the aliases of wire/address_alias.h.
   kAliases = 14,
+  /// Obeys Assignment.keeps_new_format and ReachabilityCommand.max_idle_peer_count.
+  kNewFormatFallback = 17,
   // Bits 20 and 21 would make release 0.4.0 write numbers into reserved header bits.
   /// Reads the option of wire/sequence_number.h, and requests missing frames.
   kLossRepair = 22,
@@ -47,6 +49,7 @@ inline constexpr CapabilitySet kLocalCapabilities =
     to_set(Capability::kPayloads) | to_set(Capability::kLeaseRelease) |
     to_set(Capability::kPathFences) | to_set(Capability::kRoutes) |
     to_set(Capability::kExemptHosts) | to_set(Capability::kEcho) | to_set(Capability::kAliases) |
-    to_set(Capability::kLossRepair) | to_set(Capability::kPathCounts);
+    to_set(Capability::kLossRepair) | to_set(Capability::kNewFormatFallback) |
+    to_set(Capability::kPathCounts);
 
 }  // namespace overlay::wire

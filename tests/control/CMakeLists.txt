@@ -1,6 +1,7 @@
 overlay_add_test(control_test
   SOURCES inventory_edit_test.cc inventory_file_test.cc rollout_test.cc table_encoder_test.cc
     relay_edit_test.cc update_queue_test.cc ${PROJECT_SOURCE_DIR}/src/controller/membership/update_queue.cc
+    peer_sampler_test.cc ${PROJECT_SOURCE_DIR}/src/controller/rollout/peer_sampler.cc
     ${PROJECT_SOURCE_DIR}/src/daemon/membership/table_set.cc
   LIBRARIES overlay_inventory overlay_protocol)
 
@@ -11,7 +12,7 @@ target_link_libraries(change_load PRIVATE overlay_operator_client)
 set_target_properties(change_load mock_fleet
   PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 
-foreach(topic access capacity contract dashboard diagnosis edit_batch etcd_client exempt faults
+foreach(topic access capacity contract cost dashboard diagnosis edit_batch etcd_client exempt faults
     inventory lost_changes path_findings recovery releases repeated_edits restore scale snapshot stages waits waves)
   add_test(NAME control_${topic}_test COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
     ${CMAKE_CURRENT_SOURCE_DIR}/test_${topic}.py)

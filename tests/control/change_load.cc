@@ -28,6 +28,7 @@ struct Options {
   uint32_t first_network = 1;
   uint32_t network_count = 1;
   bool spreads_clients = false;
+  bool skips_absent_hosts = false;
   uint32_t spanning_interval = 0;
   uint32_t burst_size = 0;
 };
@@ -36,6 +37,8 @@ struct Options {
 struct Latencies {
   std::vector<double> others;
   std::vector<double> spanning;
+  /// Of all changes, from the call until the commit.
+  std::vector<double> commits;
 };
 
 std::string format_latencies(std::vector<double> latencies, std::string_view prefix) {
@@ -68,7 +71,10 @@ class LoadClient {
       const bool is_spanning =
           options_.spanning_interval != 0 && number % options_.spanning_interval == 0;
       std::this_thread::sleep_until(due_time);
-      make_change(is_spanning);
+      const Clock::time_point call_time = Clock::now();
+      api::ChangeResponse response = make_change(is_spanning);
+      latencies.commits.push_back(1000 * Seconds(Clock::now() - call_time).count());
+      wait_for_hosts(std::move(response));
       (is_spanning ? latencies.spanning : latencies.others)
           .push_back(1000 * Seconds(Clock::now() - due_time).count());
     }
@@ -83,7 +89,7 @@ class LoadClient {
     return client;
   }
 
-  void make_change(bool is_spanning) {
+  api::ChangeResponse make_change(bool is_spanning) {
     api::ChangeRequest request;
     std::string& vm_name = is_spanning ? spanning_vm_name_ : vm_name_;
     if (vm_name.empty() || options_.burst_size != 0) {
@@ -101,8 +107,12 @@ class LoadClient {
       request.mutable_edit()->set_remove_vm(std::exchange(vm_name, {}));
     }
     client_.reset_deadline();
-    api::ChangeResponse response = client_.make_change(request, /*retries_refusal=*/true);
+    return client_.make_change(request, /*retries_refusal=*/true);
+  }
+
+  void wait_for_hosts(api::ChangeResponse response) {
     api::WaitRequest wait;
+    wait.set_skips_absent_hosts(options_.skips_absent_hosts);
     wait.mutable_hosts()->Swap(response.mutable_affected_hosts());
     wait.set_revision(response.revision());
     client_.wait_until(wait);
@@ -134,13 +144,14 @@ int run_load(const Options& options) {
     const Latencies latencies = result.get();
     std::ranges::copy(latencies.others, std::back_inserter(all.others));
     std::ranges::copy(latencies.spanning, std::back_inserter(all.spanning));
+    std::ranges::copy(latencies.commits, std::back_inserter(all.commits));
   }
   const size_t done_count = all.others.size() + all.spanning.size();
-  fmt::print(R"({{"done_count": {}, "rate": {:.0f}, {}{}}})"
+  fmt::print(R"({{"done_count": {}, "rate": {:.0f}, {}, {}{}}})"
              "\n",
              done_count,
              static_cast<double>(done_count) / Seconds(Clock::now() - start_time).count(),
-             format_latencies(all.others, ""),
+             format_latencies(all.commits, "commit_"), format_latencies(all.others, ""),
              all.spanning.empty() ? "" : ", " + format_latencies(all.spanning, "spanning_"));
   return 0;
 }
@@ -161,6 +172,7 @@ int main(int argc, char** argv) {
   app.add_option("--spanning-interval", options.spanning_interval,
                  "One change in this many is in network n0");
   app.add_option("--burst", options.burst_size, "Add this many VMs, which are all due at once");
+  app.add_flag("--skip-absent", options.skips_absent_hosts, "Do not wait for absent hosts");
   app.add_flag("--spread", options.spreads_clients, "Use every controller, and not the first");
   return overlay::common::run_program(app, argc, argv, [&] { return overlay::run_load(options); });
 }

@@ -125,7 +125,8 @@ class Measurement:
     def measure_reconnect(self):
         """Every connection is reset while the controllers go on with 50 changes a second."""
         with self.measure_phase("all hosts reconnect") as values:
-            with self.run_changes(values, "--rate", 50, "--duration", 15, "--clients", 64):
+            with self.run_changes(values, "--rate", 50, "--duration", 15, "--clients", 64,
+                                  "--skip-absent"):
                 time.sleep(2)
                 start_s = time.monotonic()
                 for fleet in self.fleets:

@@ -50,6 +50,9 @@ class MockHost:
         self.confirms = self.applies = self.saves = self.settles = True
         self.is_hung = False
         self.software_version = "mock"
+        self.capabilities = 0
+        # Release 0.4.0 cannot.
+        self.can_resume = False
         # The formats in which a probe toward each address goes unanswered.
         self.blocked_formats = {}
         self.answer_command = self.answer_probe
@@ -151,6 +154,7 @@ class MockHost:
             "incarnation": incarnation, "build_formats": self.formats,
             "software_version": self.software_version, "saved_assignment": self.assignment,
             "underlay_mtu": self.underlay_mtu, "table_revision": self.revision,
+            "can_resume": self.can_resume, "capabilities": self.capabilities,
             "networks": self.networks.values(),
             "armed_moves": {"vms": [vm for vm in self.vms.values() if vm.next_host_address]}})
 
@@ -192,7 +196,7 @@ class MockHost:
     def _handle_message(self, message):
         previous_revision = self.revision
         if message.HasField("tables"):
-            self._apply_tables(message.tables)
+            self._apply_tables(message.tables, message.HasField("resumption"))
         if message.HasField("assignment"):
             self._check_assignment(message.assignment, self.revision > previous_revision)
             self.assignment = message.assignment
@@ -220,7 +224,7 @@ class MockHost:
                 self._require(high <= tables_pb2.STAGE_SWITCHED or high - low <= 1,
                               f"{STAGES[assignment.stage]} while {other.name} is {other.stage}")
 
-    def _apply_tables(self, update):
+    def _apply_tables(self, update, is_resumption):
         self._require(update.revision >= self.revision,
                       f"revision {update.revision} follows {self.revision}")
         self.revision = update.revision
@@ -232,6 +236,8 @@ class MockHost:
                             (self.vms, [(key.vni, key.mac) for key in update.removed_vms])]:
             for key in keys:
                 table.pop(key, None)
+        if is_resumption:
+            self.vms = {key: vm for key, vm in self.vms.items() if vm.vni in self.networks}
         self.hosts.update((host.address, host) for host in update.hosts)
         self.networks.update((network.vni, network) for network in update.networks)
         self.vms.update(((vm.vni, vm.mac), vm) for vm in update.vms)

@@ -187,5 +187,39 @@ TEST(RolloutTest, RandomCommandsAndDelayedConfirmationsKeepStagesCompatibleAndCo
   }
 }
 
+/// Every host has passed a check of only some pairs.
+Rollout make_fleet_after_sampled_rollback() {
+  Rollout rollout = make_fleet(STAGE_SWITCHED);
+  rollout.set_fleet_target(STAGE_LEGACY);
+  rollout.advance([](const std::string&) { return true; }, true, {kNames.begin(), kNames.end()});
+  settle_hosts(rollout);
+  return rollout;
+}
+
+TEST(Rollout, AHostThatKeepsTheNewFormatNeedsACompleteCheckToBecomeUnmanaged) {
+  Rollout rollout = make_fleet_after_sampled_rollback();
+  EXPECT_TRUE(rollout.get_assignment("a").keeps_new_format());
+  EXPECT_FALSE(rollout.hosts.at("a").can_become_unmanaged(true, false));
+
+  rollout.set_target(std::vector<std::string>{"a"}, STAGE_LEGACY);
+  EXPECT_TRUE(rollout.hosts.at("a").needs_complete_check);
+  EXPECT_EQ(rollout.find_gated_hosts().names, std::set<std::string>{"a"});
+  EXPECT_TRUE(rollout.get_assignment("a").keeps_new_format());
+  settle_hosts(rollout);
+  EXPECT_EQ(rollout.get_assignment("a").stage(), STAGE_LEGACY);
+  EXPECT_FALSE(rollout.get_assignment("a").keeps_new_format());
+  EXPECT_TRUE(rollout.hosts.at("a").can_become_unmanaged(true, false));
+  EXPECT_TRUE(rollout.get_assignment("b").keeps_new_format());
+}
+
+TEST(Rollout, AForcedRollbackEndsTheUseOfTheNewFormatInANewEpoch) {
+  Rollout rollout = make_fleet_after_sampled_rollback();
+  const uint64_t epoch = rollout.epoch;
+  rollout.is_rollback_forced = true;
+  EXPECT_TRUE(rollout.advance());
+  EXPECT_GT(rollout.get_assignment("a").epoch(), epoch);
+  EXPECT_FALSE(rollout.get_assignment("a").keeps_new_format());
+}
+
 }  // namespace
 }  // namespace overlay::protocol

@@ -80,6 +80,23 @@ TEST(ReachabilityCheck, ARollbackAsksEveryPeer) {
   EXPECT_THAT(select_echo_peers(command, make_spanning_tables(), 5), ::testing::SizeIs(999));
 }
 
+TEST(ReachabilityCheck, ASampleHasEveryActivePeerAndAsksEachIdleHostEquallyOften) {
+  const TableSet tables = make_spanning_tables();
+  schema::ReachabilityCommand command;
+  command.set_max_idle_peer_count(8);
+  const std::vector<Ipv4Address> peers = select_echo_peers(command, tables, 5, {3, 700, 2000});
+  EXPECT_THAT(peers, ::testing::IsSupersetOf({3, 700}));
+  EXPECT_THAT(std::set(peers.begin(), peers.end()), ::testing::SizeIs(10));
+  std::map<Ipv4Address, size_t> counts;
+  for (Ipv4Address address = 1; address <= 1000; ++address) {
+    for (const Ipv4Address peer : select_echo_peers(command, tables, address)) {
+      ++counts[peer];
+    }
+  }
+  EXPECT_THAT(counts, ::testing::AllOf(::testing::SizeIs(1000),
+                                       ::testing::Each(::testing::Pair(::testing::_, 8))));
+}
+
 TEST(ReachabilityCheck, OneOpenSourcePortIsEnough) {
   const Outcome outcome = run_urgent_check(1, 1ms, [](wire::Format format, uint8_t port_index) {
     return format == wire::kNewFormat || port_index == wire::kLaneCount - 1;

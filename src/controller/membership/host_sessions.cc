@@ -64,9 +64,11 @@ bool is_current_process(const FleetState& state, const schema::Hello& hello) {
 /// True if a single run of an agent has reported, and the store has its acknowledgement.
 bool is_run_finished(const FleetState& state, const schema::Hello& hello,
                      const schema::HostStatus& status) {
+  if (hello.agent_mode() != schema::AGENT_MODE_SINGLE_RUN || status.applied_revision() == 0) {
+    return false;
+  }
   const inventory::HostEntry* host = state.inventory.find_host(hello.host_name());
-  return hello.agent_mode() == schema::AGENT_MODE_SINGLE_RUN && status.applied_revision() != 0 &&
-         host != nullptr && host->acknowledged_revision >= status.acknowledged_revision();
+  return host != nullptr && host->acknowledged_revision >= status.acknowledged_revision();
 }
 
 /// The networks for which an agent's host has a device but no VM, without their contents.
@@ -74,7 +76,8 @@ std::string encode_idle_networks(const inventory::Inventory& inventory,
                                  const inventory::HostEntry& host, const schema::Hello& hello) {
   schema::TableUpdate update;
   for (const schema::Network& network : hello.networks()) {
-    if (inventory.find_network(network.vni()) != nullptr && !host.vnis.contains(network.vni())) {
+    if (network.name().empty() && inventory.find_network(network.vni()) != nullptr &&
+        !host.vnis.contains(network.vni())) {
       update.add_networks()->set_vni(network.vni());
     }
   }
@@ -166,7 +169,8 @@ bool HostSessions::collect_report(const FleetState& state, Sessions::iterator en
   session.status.set_acknowledged_revision(
       std::min(session.status.acknowledged_revision(), session.sent_revision));
   update_lag(session);
-  const auto host = state.rollout.hosts.find(name);
+  const auto host = unconfirmed_hosts_.contains(name) ? state.rollout.hosts.find(name)
+                                                      : state.rollout.hosts.end();
   return host != state.rollout.hosts.end() && !host->second.is_confirmed() &&
          session.status.confirmed_assignment().epoch() == host->second.epoch;
 }
@@ -237,19 +241,21 @@ void HostSessions::admit(const FleetState& state, std::shared_ptr<HostStream> st
 }
 
 void HostSessions::decide_reports(Decision& decision) const {
-  for (const auto& [name, session] : sessions_) {
-    if (is_agent(session.stream->get_hello())) {
+  if (decision.lost_revision != 0) {
+    for (const auto& [name, session] : sessions_) {
+      if (!is_agent(session.stream->get_hello()) && session.sent_revision != 0) {
+        record_armed_moves(session.stream->get_hello(), decision);
+      }
+    }
+  }
+  for (const std::string& name : unconfirmed_hosts_) {
+    const auto entry = sessions_.find(name);
+    if (entry == sessions_.end() ||
+        !is_current_process(decision.state, entry->second.stream->get_hello())) {
       continue;
     }
-    if (decision.lost_revision != 0 && session.sent_revision != 0) {
-      record_armed_moves(session.stream->get_hello(), decision);
-    }
+    const Session& session = entry->second;
     const auto host = decision.rollout->hosts.find(name);
-    if (host == decision.rollout->hosts.end() ||
-        (host->second.is_confirmed() && !host->second.needs_readback) ||
-        !is_current_process(decision.state, session.stream->get_hello())) {
-      continue;
-    }
     if (host->second.needs_readback) {
       // Its Hello was already compared with this store, and everything since came from it.
       try {
@@ -297,6 +303,7 @@ std::vector<HostSessions::Acknowledgement> HostSessions::list_acknowledgements()
 void HostSessions::on_state_reset(const FleetState& state) {
   encoder_ = std::make_unique<inventory::TableEncoder>(state.inventory);
   queued_revision_ = 0;
+  unconfirmed_hosts_.clear();
 }
 
 void HostSessions::on_state_changed(const FleetState& state, const schema::StateChange& change,
@@ -328,7 +335,10 @@ void HostSessions::queue_table_change(const FleetState& state,
     return;
   }
   needs_revision_holders_ |= !has_connected_host(state, dirty_keys.affected_hosts);
-  unwitnessed_hosts_.insert(dirty_keys.affected_hosts.begin(), dirty_keys.affected_hosts.end());
+  // Otherwise every witness is queued for the change itself.
+  if (dirty_keys.affected_hosts.size() < state.inventory.get_hosts().size()) {
+    unwitnessed_hosts_.insert(dirty_keys.affected_hosts.begin(), dirty_keys.affected_hosts.end());
+  }
   const auto push_changes = [&](auto&& addresses, bool is_urgent) {
     for (const uint32_t address : addresses) {
       queue_.push_change(address, queued_revision_, is_urgent);
@@ -354,6 +364,13 @@ void HostSessions::queue_table_change(const FleetState& state,
 }
 
 void HostSessions::review_host(const FleetState& state, const std::string& host_name) {
+  if (const auto host = state.rollout.hosts.find(host_name);
+      host != state.rollout.hosts.end() &&
+      (!host->second.is_confirmed() || host->second.needs_readback)) {
+    unconfirmed_hosts_.insert(host_name);
+  } else {
+    unconfirmed_hosts_.erase(host_name);
+  }
   for (Session* session : find_sessions(host_name)) {
     if (!is_current_process(state, session->stream->get_hello())) {
       session->stream->close(kReplacedStatus);
@@ -523,10 +540,12 @@ bool HostSessions::add_tables(const FleetState& state, const inventory::HostEntr
 void HostSessions::send_update(const FleetState& state, const inventory::HostEntry& host,
                                Session& session) {
   const schema::Hello& hello = session.stream->get_hello();
-  if (hello.agent_mode() == schema::AGENT_MODE_SINGLE_RUN && session.sent_revision != 0) {
+  if (session.stream->is_closed() ||
+      (hello.agent_mode() == schema::AGENT_MODE_SINGLE_RUN && session.sent_revision != 0)) {
     return;
   }
-  if (!is_current_process(state, hello)) {
+  // review_host() closes a session whose process is replaced later.
+  if (!session.has_sent_version && !is_current_process(state, hello)) {
     return session.stream->close(kReplacedStatus);
   }
   schema::ControllerMessage message;

@@ -55,6 +55,7 @@ class HostSessions {
   void send_updates(const FleetState& state);
   /// True while send_updates() has further work.
   bool has_unsent_updates() const { return !queue_.is_empty() || !unwitnessed_hosts_.empty(); }
+  bool has_unsent_assignments() { return queue_.has_host(UpdateQueue::kControl); }
   /// Call after send_updates().
   void publish_presence(store::EphemeralStore& ephemeral_store);
   void publish_telemetry(store::EphemeralStore& ephemeral_store);
@@ -121,6 +122,8 @@ class HostSessions {
   uint64_t session_count_ = 0;
   /// By session number.
   std::map<uint64_t, schema::LaggingHost> lagging_hosts_;
+  /// The hosts of any replica that have to confirm their assignment or to be read back.
+  std::set<std::string> unconfirmed_hosts_;
   /// (revision, session key) of each update with an urgent change above `published_revision_`.
   std::deque<std::pair<uint64_t, std::string>> urgent_updates_;
   /// The hosts that a revision affects are absent, or one has disconnected before saving it.

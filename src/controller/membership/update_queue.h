@@ -41,6 +41,7 @@ class UpdateQueue {
   std::optional<Turn> pop_turn(bool allows_bulk_change);
 
   bool is_empty() const { return hosts_.empty(); }
+  bool has_host(Reason reason) { return find_front(reason) != nullptr; }
   bool lacks_change(uint32_t address) const;
   /// The revision up to which no host lacks a change, or nothing if none lacks any.
   std::optional<uint64_t> get_complete_revision();

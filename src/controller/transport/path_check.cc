@@ -14,6 +14,8 @@ constexpr Clock::duration kRollbackTimeoutPerHost = std::chrono::milliseconds(25
 constexpr size_t kMaxSuspectCount = 256;
 /// Hosts that ask their peers in the new format at one time. Each awaits up to 192 echoes.
 constexpr size_t kMaxEchoBatchSize = 128;
+/// Each sampled host asks this many idle peers, and is asked by about as many.
+constexpr uint32_t kIdlePeerSampleSize = 8;
 
 }  // namespace
 
@@ -173,13 +175,15 @@ void PathCheck::echo_untested_hosts(Clock::duration timeout,
     }
   }
   // A host that has answered in an earlier round has tested its share of the pairs.
-  const bool is_shared =
-      format_ == wire::kNewFormat && std::ranges::all_of(hosts_, [&](const auto& entry) {
-        return host_names_.contains(entry.first) && entry.second.is_connected;
-      });
+  const bool is_shared = format_ == wire::kNewFormat && sampled_hosts_.empty() &&
+                         std::ranges::all_of(hosts_, [&](const auto& entry) {
+                           return host_names_.contains(entry.first) && entry.second.is_connected;
+                         });
   for (auto& [name, command] : commands) {
     command.mutable_reachability()->set_is_urgent(format_ == wire::kOldFormat);
     command.mutable_reachability()->set_is_shared(is_shared);
+    command.mutable_reachability()->set_max_idle_peer_count(
+        sampled_hosts_.contains(name) ? kIdlePeerSampleSize : 0);
   }
   // An echo does not tell which direction has failed.
   for (const auto& [name, result] : run_echo_commands(commands, timeout, is_cancelled)) {
@@ -255,7 +259,9 @@ void PathCheck::locate_failures(const std::vector<Failure>& failures,
     successes_ =
         replica_.read_state([](const FleetState& state) { return PathEvidence(state.inventory); });
     for (const auto& [name, host] : hosts_) {
-      for (const std::string& peer : find_peers(name)) {
+      // It is not known which peers a sampled host has asked.
+      for (const std::string& peer :
+           sampled_hosts_.contains(name) ? std::vector<std::string>() : find_peers(name)) {
         if (!unverified_pairs_.contains({name, peer})) {
           successes_->add_success(name, hosts_.at(peer).address, wire::to_set(format_));
         }

@@ -1,5 +1,5 @@
 // Tests whether the pairs of hosts can do with one format alone. Traffic shows only the pairs that
-// are busy and the format that they use, so every pair exchanges an echo.
+// are busy and the format that they use, so the pairs exchange an echo.
 #pragma once
 
 #include "controller/transport/path_evidence.h"
@@ -24,12 +24,15 @@ class PathCheck {
     std::set<std::string> passed_hosts;
   };
 
-  /// For the old format, the hosts that have passed after `first_timeout` end the first round.
+  /// `sampled_hosts` ask only their active peers and a few idle ones, which is enough to find a
+  /// filter on a host or a rack. For the old format, the hosts that have passed after
+  /// `first_timeout` end the first round.
   PathCheck(Replica& replica, wire::Format format, std::set<std::string> host_names,
-            Clock::duration first_timeout = {})
+            std::set<std::string> sampled_hosts = {}, Clock::duration first_timeout = {})
       : replica_(replica),
         format_(format),
         host_names_(std::move(host_names)),
+        sampled_hosts_(std::move(sampled_hosts)),
         first_timeout_(first_timeout) {}
 
   /// Tests the pairs that have not passed in an earlier round. Blocks. The result is undefined if
@@ -68,6 +71,7 @@ class PathCheck {
   Replica& replica_;
   const wire::Format format_;
   const std::set<std::string> host_names_;
+  const std::set<std::string> sampled_hosts_;
   const Clock::duration first_timeout_;
   /// The hosts that have yet to ask their peers. Empty before the first round.
   std::optional<std::set<std::string>> untested_hosts_;

@@ -20,7 +20,7 @@ constexpr int64_t kSuccessWeight = 2;
 /// By symptom: a pair that works in one of these formats does not have it.
 constexpr std::array<wire::FormatSet, kSymptomNames.size()> kRefutingFormats = {
     wire::kAllFormats, wire::to_set(wire::kOldFormat), wire::to_set(wire::kNewFormat),
-    wire::to_set(wire::kNewFormat)};
+    wire::to_set(wire::kOldFormat), wire::to_set(wire::kNewFormat)};
 
 std::string describe_format(wire::Format format) {
   return fmt::format("{} (UDP port {})", wire::kFormatInfo[format].title,
@@ -34,13 +34,18 @@ api::PathFinding make_finding(Symptom symptom, const std::string& scope, size_t 
   finding.set_scope(scope);
   finding.set_pair_count(pair_count);
   const wire::Format format =
-      symptom == Symptom::kOldFormatBlocked ? wire::kOldFormat : wire::kNewFormat;
-  finding.set_summary(fmt::format(
-      "{} {}, on {} {}{}",
-      symptom == Symptom::kUnreachable ? "no format passes"
-                                       : describe_format(format) + " is blocked",
-      location, pair_count, pair_count == 1 ? "pair" : "pairs",
-      symptom == Symptom::kFallback ? fmt::format(" that fell back to {}", kOldFormatTitle) : ""));
+      symptom == Symptom::kOldFormatBlocked || symptom == Symptom::kReverseFallback
+          ? wire::kOldFormat
+          : wire::kNewFormat;
+  finding.set_summary(
+      fmt::format("{} {}, on {} {}{}",
+                  symptom == Symptom::kUnreachable ? "no format passes"
+                                                   : describe_format(format) + " is blocked",
+                  location, pair_count, pair_count == 1 ? "pair" : "pairs",
+                  symptom >= Symptom::kReverseFallback
+                      ? fmt::format(" that fell back to {}",
+                                    format == wire::kNewFormat ? kOldFormatTitle : kNewFormatTitle)
+                      : ""));
   return finding;
 }
 
@@ -123,7 +128,10 @@ void PathEvidence::add_telemetry(const HostMessages<schema::HostPeers>& peers_by
       if ((formats & kUnreachableFlag) != 0) {
         add_failure(name, peers->addresses(index), select_symptom(formats & wire::kAllFormats));
       } else if ((formats & kFallbackFlag) != 0) {
-        add_failure(name, peers->addresses(index), Symptom::kFallback);
+        add_failure(name, peers->addresses(index),
+                    (formats & wire::kAllFormats) == wire::to_set(wire::kNewFormat)
+                        ? Symptom::kReverseFallback
+                        : Symptom::kFallback);
       } else {
         add_success(name, peers->addresses(index), formats);
       }

@@ -7,10 +7,17 @@
 
 namespace overlay::controller {
 
-/// In the order of severity.
-enum class Symptom : uint8_t { kUnreachable, kOldFormatBlocked, kNewFormatBlocked, kFallback };
-inline constexpr std::array<std::string_view, 4> kSymptomNames = {
-    "unreachable", "old_format_blocked", "new_format_blocked", "fallback"};
+/// In the order of severity. In kFallback a pair uses the old format because the new one is
+/// blocked, and in kReverseFallback the new one.
+enum class Symptom : uint8_t {
+  kUnreachable,
+  kOldFormatBlocked,
+  kNewFormatBlocked,
+  kReverseFallback,
+  kFallback
+};
+inline constexpr std::array<std::string_view, 5> kSymptomNames = {
+    "unreachable", "old_format_blocked", "new_format_blocked", "fallback", "fallback"};
 
 /// The symptom of a pair that cannot use the format that it needs.
 Symptom select_symptom(wire::FormatSet answering_formats);

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/replica.h"
+#include "wire/capability.h"
 
 namespace overlay::controller {
 namespace {
@@ -17,13 +18,35 @@ constexpr auto kMaxCheckAge = std::chrono::seconds(60);
 constexpr Clock::duration kMinFirstTimeout = std::chrono::milliseconds(400);
 constexpr Clock::duration kMaxFirstTimeout = std::chrono::milliseconds(3200);
 constexpr size_t kMaxBlockerCount = 200;
+/// Up to this many hosts ask all their peers, which is linear in the fleet.
+constexpr size_t kMaxCompleteHostCount = 32;
+
+/// An idle pair that a check leaves out continues in the other format if it turns out to be
+/// blocked. So every host must be able to do that.
+std::set<std::string> select_sampled_hosts(const FleetState& state, std::set<std::string> names,
+                                           const std::set<std::string>& earlier_names) {
+  std::erase_if(names, [&](const std::string& name) {
+    return state.rollout.hosts.at(name).needs_complete_check;
+  });
+  const bool has_fallback = std::ranges::all_of(state.processes, [&](const auto& entry) {
+    return wire::has_capability(entry.second.capabilities(),
+                                wire::Capability::kNewFormatFallback) ||
+           !state.rollout.hosts.at(entry.first).is_managed;
+  });
+  const bool is_large =
+      names.size() > kMaxCompleteHostCount || std::ranges::includes(earlier_names, names);
+  return has_fallback && is_large ? names : std::set<std::string>();
+}
 
 }  // namespace
 
-void PathGate::update_check(const FleetState& state, Clock::time_point now) {
-  const protocol::GatedHosts gated = state.rollout.find_gated_hosts();
+void PathGate::update_check(const FleetState& state, bool has_rollout_changed,
+                            Clock::time_point now) {
+  if (has_rollout_changed) {
+    gated_ = state.rollout.find_gated_hosts();
+  }
   std::map<std::string, uint64_t> epochs;
-  for (const std::string& name : is_responsible() ? gated.names : std::set<std::string>()) {
+  for (const std::string& name : is_responsible() ? gated_.names : std::set<std::string>()) {
     epochs[name] = state.rollout.hosts.at(name).epoch;
   }
   if (epochs.empty()) {
@@ -46,7 +69,9 @@ void PathGate::update_check(const FleetState& state, Clock::time_point now) {
   if (!has_same_hosts || has_expired) {
     first_timeout_ =
         is_remainder ? std::min(2 * first_timeout_, kMaxFirstTimeout) : kMinFirstTimeout;
-    check_.emplace(replica_, gated.format, gated.names, first_timeout_);
+    sampled_hosts_ = select_sampled_hosts(state, gated_.names,
+                                          is_remainder ? sampled_hosts_ : std::set<std::string>());
+    check_.emplace(replica_, gated_.format, gated_.names, sampled_hosts_, first_timeout_);
     check_start_time_ = now;
   }
   is_cancelled_ = false;
@@ -75,16 +100,23 @@ bool PathGate::collect_round(Clock::time_point now) {
   return true;
 }
 
-std::set<std::string> PathGate::get_passed_hosts(const FleetState& state) const {
-  std::set<std::string> names;
+void PathGate::add_passed_hosts(Decision& decision) const {
+  if (Clock::now() >= next_round_time_) {
+    return;
+  }
+  const auto& hosts = decision.state.rollout.hosts;
   for (const std::string& name : passed_hosts_) {
-    const auto host = state.rollout.hosts.find(name);
-    if (host != state.rollout.hosts.end() && host->second.epoch == epochs_.at(name) &&
-        Clock::now() < next_round_time_) {
-      names.insert(name);
+    const auto host = hosts.find(name);
+    const bool is_sampled = sampled_hosts_.contains(name);
+    if (host == hosts.end() || host->second.epoch != epochs_.at(name) ||
+        (is_sampled && host->second.needs_complete_check)) {
+      continue;
+    }
+    decision.checked_hosts.insert(name);
+    if (is_sampled) {
+      decision.sampled_hosts.insert(name);
     }
   }
-  return names;
 }
 
 bool PathGate::is_responsible() const {

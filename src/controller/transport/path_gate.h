@@ -17,11 +17,11 @@ class PathGate {
   ~PathGate() { is_cancelled_ = true; }
 
   /// Starts or cancels a round. Call on every tick, and when the rollout has changed.
-  void update_check(const FleetState& state, Clock::time_point now);
+  void update_check(const FleetState& state, bool has_rollout_changed, Clock::time_point now);
   /// Ends a round that has finished. Returns whether there was one.
   bool collect_round(Clock::time_point now);
-  /// The hosts that have just passed, in the assignment that they still have.
-  std::set<std::string> get_passed_hosts(const FleetState& state) const;
+  /// Adds the hosts that have just passed, in the assignment that they still have.
+  void add_passed_hosts(Decision& decision) const;
 
  private:
   bool is_responsible() const;
@@ -29,6 +29,9 @@ class PathGate {
 
   Replica& replica_;
   const std::function<void()> on_round_finished_;
+  protocol::GatedHosts gated_;
+  /// Those of the check that ask only some of their idle peers.
+  std::set<std::string> sampled_hosts_;
   /// The hosts of the check, with their epochs when it started.
   std::map<std::string, uint64_t> epochs_;
   /// Owned by a running round.

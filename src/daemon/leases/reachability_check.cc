@@ -1,7 +1,6 @@
 #include "daemon/leases/reachability_check.h"
 
 #include <bit>
-#include <set>
 
 namespace overlay::daemon {
 namespace {
@@ -41,7 +40,8 @@ std::set<wire::Ipv4Address> find_peers(const TableSet& tables, wire::Ipv4Address
 
 std::vector<wire::Ipv4Address> select_echo_peers(const schema::ReachabilityCommand& command,
                                                  const TableSet& tables,
-                                                 wire::Ipv4Address own_address) {
+                                                 wire::Ipv4Address own_address,
+                                                 const std::set<wire::Ipv4Address>& active_peers) {
   if (!command.peer_addresses().empty()) {
     return {command.peer_addresses().begin(), command.peer_addresses().end()};
   }
@@ -52,6 +52,18 @@ std::vector<wire::Ipv4Address> select_echo_peers(const schema::ReachabilityComma
   std::erase_if(peers, [&](wire::Ipv4Address peer) {
     return command.is_shared() && !is_asking_end(own_address, peer);
   });
+  if (command.max_idle_peer_count() == 0) {
+    return peers;
+  }
+  // At even distances, so that the sample covers the racks and asks each host equally often.
+  const auto idle_peers = std::ranges::stable_partition(
+      peers, [&](wire::Ipv4Address peer) { return active_peers.contains(peer); });
+  const size_t sample_size = std::min<size_t>(command.max_idle_peer_count(), idle_peers.size());
+  for (size_t index = 0; index < sample_size; ++index) {
+    idle_peers[static_cast<ptrdiff_t>(index)] =
+        idle_peers[static_cast<ptrdiff_t>(index * idle_peers.size() / sample_size)];
+  }
+  peers.resize(peers.size() - idle_peers.size() + sample_size);
   return peers;
 }
 

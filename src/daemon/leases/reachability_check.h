@@ -1,15 +1,18 @@
 // Finds the peers with which a format does not pass, with one echo for each with which it does.
 #pragma once
 
+#include <set>
+
 #include "daemon/membership/table_set.h"
 #include "datapath/echo_handler.h"
 #include "schema/host_api.pb.h"
 
 namespace overlay::daemon {
 
-std::vector<wire::Ipv4Address> select_echo_peers(const schema::ReachabilityCommand& command,
-                                                 const TableSet& tables,
-                                                 wire::Ipv4Address own_address);
+/// `active_peers` are those with recent traffic.
+std::vector<wire::Ipv4Address> select_echo_peers(
+    const schema::ReachabilityCommand& command, const TableSet& tables,
+    wire::Ipv4Address own_address, const std::set<wire::Ipv4Address>& active_peers = {});
 
 class ReachabilityCheck {
  public:

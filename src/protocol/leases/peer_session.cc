@@ -83,8 +83,9 @@ wire::FormatSet PeerSession::get_reachable_formats() const {
 }
 
 wire::FormatSet PeerSession::get_allowed_formats() const {
-  // Only a controller's answer says that the last resort is an older format, and so harmless.
-  const wire::FormatSet usable = policy_.is_joined ? get_reachable_formats() : wire::kAllFormats;
+  // Without a controller's answer, the last resort may be a format that the fleet has not reached.
+  const wire::FormatSet usable =
+      policy_.avoids_silent_formats ? get_reachable_formats() : wire::kAllFormats;
   const bool needs_last_resort = (offered_formats_ & policy_.sent_formats & usable) == 0;
   return policy_.sent_formats | (needs_last_resort ? policy_.last_resort_formats : 0);
 }

@@ -32,19 +32,18 @@ bool Responder::set_assignment(const schema::Assignment& assignment) {
   const wire::FormatSet accepted = kStageInfo[assignment.stage()].accepted_formats & build_formats_;
   offered_formats_ = accepted != 0 ? accepted : build_formats_;
   open_formats_ |= offered_formats_;
-  allows_exception_ = assignment.stage() == schema::STAGE_CONTRACTED && !assignment.finalized() &&
-                      wire::has_format(build_formats_, wire::kOldFormat);
+  exception_formats_ = get_fallback_formats(assignment) & build_formats_ & ~offered_formats_;
   return offered_formats_ != previous_formats;
 }
 
 wire::FormatSet Responder::get_open_formats() const {
-  return open_formats_ |
-         (allows_exception_ || is_exception_open_ ? wire::to_set(wire::kOldFormat) : 0);
+  return open_formats_ | (exception_formats_ & wire::to_set(wire::kOldFormat)) |
+         (is_exception_open_ ? build_formats_ : 0);
 }
 
 Time Responder::get_close_time() const {
   Time close_time =
-      is_exception_open_ && !allows_exception_ ? last_exception_ + get_close_delay() : kNever;
+      is_exception_open_ && exception_formats_ == 0 ? last_exception_ + get_close_delay() : kNever;
   for (Format format : kFormats) {
     if (wire::has_format(open_formats_ & ~offered_formats_, format)) {
       close_time = std::min(close_time, last_granted_[format] + get_close_delay());
@@ -54,7 +53,7 @@ Time Responder::get_close_time() const {
 }
 
 void Responder::close_formats(Time time) {
-  if (!allows_exception_ && time >= last_exception_ + get_close_delay()) {
+  if (exception_formats_ == 0 && time >= last_exception_ + get_close_delay()) {
     is_exception_open_ = false;
   }
   for (Format format : kFormats) {
@@ -77,7 +76,7 @@ void Responder::on_request(InboundPeer& peer, const ControlMessage& request, For
 }
 
 bool Responder::is_exception_offered(const ControlMessage& request) const {
-  return allows_exception_ && request.offered_formats == wire::to_set(wire::kOldFormat);
+  return exception_formats_ != 0 && request.offered_formats == exception_formats_;
 }
 
 Time Responder::get_issue_time(const wire::Cookie& cookie, Time now) const {
@@ -97,7 +96,7 @@ ControlMessage Responder::make_reply(InboundPeer& peer, const ControlMessage& re
   reply.is_granted = request.type == wire::MessageType::kMarker;
   reply.build_formats = build_formats_;
   reply.offered_formats =
-      offered_formats_ | (is_exception_offered(request) ? wire::to_set(wire::kOldFormat) : 0);
+      offered_formats_ | (is_exception_offered(request) ? exception_formats_ : 0);
   reply.open_formats = 0;
   for (Format format : kFormats) {
     reply.open_formats |= accepts(peer, format) ? wire::to_set(format) : 0;
@@ -139,7 +138,7 @@ ControlMessage Responder::answer_lease(InboundPeer& peer, const ControlMessage& 
   if (wire::has_format(offered_formats_, format)) {
     is_granted = true;
     last_granted_[format] = now;
-  } else if (format == wire::kOldFormat && is_exception_offered(request) &&
+  } else if (wire::has_format(exception_formats_, format) && is_exception_offered(request) &&
              is_fresh(request.cookie, now)) {
     is_granted = is_exception_open_ = true;
     peer.grant_exception();

@@ -23,13 +23,14 @@ class Responder {
 
   bool accepts(const InboundPeer& peer, wire::Format format) const {
     return wire::has_format(open_formats_, format) ||
-           (format == wire::kOldFormat &&
-            (peer.is_exempt() || (is_exception_open_ && peer.has_exception())));
+           (format == wire::kOldFormat && peer.is_exempt()) ||
+           (is_exception_open_ && peer.has_exception());
   }
   /// True if a managed peer's frame that has outlived its lease in a closed `format` is still
   /// delivered. Its sender has waited for it, unless the path is fenced.
   bool accepts_late_frames(wire::Format format) const {
-    return (format != wire::kOldFormat || allows_exception_) && is_enabled(Safeguard::kLateFrames);
+    return (format != wire::kOldFormat || wire::has_format(exception_formats_, format)) &&
+           is_enabled(Safeguard::kLateFrames);
   }
   /// Formats open to any peer, or that a VXLAN-only build could reopen.
   wire::FormatSet get_open_formats() const;
@@ -80,7 +81,8 @@ class Responder {
   wire::FormatSet open_formats_;
   wire::FormatSet offered_formats_;
   wire::FormatSet build_formats_;
-  bool allows_exception_ = false;
+  /// Granted, although closed, to a peer that can send nothing else.
+  wire::FormatSet exception_formats_ = 0;
   bool is_exception_open_ = false;
   uint64_t incarnation_;
   /// The receipts begin at this time, which a handover keeps.
