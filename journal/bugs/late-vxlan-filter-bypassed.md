@@ -1,6 +1,6 @@
 # An egress filter or qdisc that is added to an adopted VXLAN device is bypassed with no error
 
-Status: the missing error is fixed. [The filter still has no effect](late-vxlan-filter-not-applied.md). Severity 3. Found by a developer who read the code.
+Status: fixed. The error is gone again, because [the filter now applies](late-vxlan-filter-not-applied.md). Severity 3. Found by a developer who read the code.
 
 **How it showed:** A filter that discards every frame passed 20 of 20 after the adoption, and `status` had no error for 12 s, in 3 of 3 runs. So did a qdisc (`--qdisc`). On a host that the kernel owns, neither passed any.
 

@@ -526,7 +526,8 @@ std::vector<FdbEntry> Netlink::list_secondary_addresses() {
 }
 
 void Netlink::add_fdb_entry(const FdbEntry& entry) {
-  const int flags = NLM_F_CREATE | (entry.mac == 0 ? NLM_F_APPEND : NLM_F_REPLACE);
+  const int flags =
+      NLM_F_CREATE | (entry.mac == 0 || (entry.mac >> 40 & 1) != 0 ? NLM_F_APPEND : NLM_F_REPLACE);
   check_netlink_result(send_fdb_request(socket_.get(), RTM_NEWNEIGH, flags, entry),
                        "add the forwarding entry for " + common::format_mac(entry.mac));
 }

@@ -34,6 +34,9 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       if (get_admitted_verdict(skb) != 0) {
         return deliver_admitted_frame(skb, *state, *device);
       }
+      if (has_detour_address(skb)) {
+        return finish_detour(skb, *state, *device);
+      }
       accept_proxy_reply(skb, *state, *device);
       save_tc_index(skb);
       return check_decapsulated_frame(skb, *state);
@@ -72,7 +75,8 @@ extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
   if (origin == nullptr) {
     origin = find_origin(skb, *device);
   }
-  if (device->role == kRoleGuest && origin == nullptr && is_from_shaper(skb)) {
+  if (origin == nullptr && is_from_shaper(skb) &&
+      (device->role == kRoleGuest || (device->role == kRoleTunnel && has_detour_address(skb)))) {
     return kContinue;
   }
   if (device->role != kRoleSegmenter && is_from_unattached_port(skb, *state, origin)) {

@@ -12,6 +12,7 @@
 #include <chrono>
 
 #include "bridge/bpf_object.h"
+#include "bridge/fast_path/tunnel_detours.h"
 #include "bridge/vxlan_network.h"
 #include "datapath/adopted/transmit_tables.h"
 #include "io/bridge_port_filter.h"
@@ -181,8 +182,10 @@ void Steering::remove_classifier(Netlink& netlink) {
       detach_program(link.ifindex, kIngressSite);
       detach_program(link.ifindex, kEgressSite);
       detach_program(link.ifindex, kHandBackSite);
+      detach_program(link.ifindex, kQueueSite);
     }
   }
+  remove_detour_entries(netlink);
   if (const int ifindex = get_ifindex(kSegmenterInputName)) {
     netlink.delete_link(ifindex);
   }

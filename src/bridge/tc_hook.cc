@@ -23,7 +23,6 @@ constexpr int kTcxIngress = 46;
 constexpr int kTcxEgress = 47;
 constexpr uint32_t kAttachBefore = 1 << 3;
 constexpr size_t kMaxTcxProgramCount = 64;
-constexpr uint32_t kFilterPriority = 1;
 
 bpf_attach_type get_tcx_type(const ProgramSite& site) {
   return static_cast<bpf_attach_type>(site.is_egress ? kTcxEgress : kTcxIngress);

@@ -30,6 +30,10 @@ inline constexpr ProgramSite kIngressSite = {"overlay_ingress", false, 0x4f57};
 inline constexpr ProgramSite kEgressSite = {"overlay_egress", true, 0x4f57};
 /// See owner_change.bpf.cc.
 inline constexpr ProgramSite kHandBackSite = {"overlay_copies", true, 0x4f58};
+/// See fast_path/transmit_queues.h.
+inline constexpr ProgramSite kQueueSite = {"overlay_queue", true, 0x4f59};
+/// Of all these on the clsact hook.
+inline constexpr uint32_t kFilterPriority = 1;
 
 /// Returns the program on either hook type of the device, or an invalid descriptor.
 common::FileDescriptor find_program(int ifindex, const ProgramSite& site);

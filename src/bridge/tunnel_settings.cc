@@ -68,24 +68,6 @@ bool has_root_qdisc(const Link& tunnel) {
   return tunnel.root_qdisc != "noqueue" && tunnel.root_qdisc != "noop";
 }
 
-std::vector<std::string> list_bypassed_tunnels(Netlink& netlink, std::span<const Link> links) {
-  const auto has_egress_filter = [&](int ifindex) {
-    // An `ingress` qdisc lists its filters for both directions.
-    return std::ranges::any_of(
-               netlink.list_filter_handles(ifindex, /*includes_ingress=*/false),
-               [](uint32_t handle) { return handle != kEgressSite.filter_handle; }) &&
-           std::ranges::count(netlink.list_qdiscs(ifindex), "clsact") != 0;
-  };
-  std::vector<std::string> names;
-  for (const VxlanNetwork& network : find_vxlan_networks(links, {})) {
-    const Link& tunnel = network.vxlan_device;
-    if (has_root_qdisc(tunnel) || has_egress_filter(tunnel.ifindex)) {
-      names.push_back(tunnel.name);
-    }
-  }
-  return names;
-}
-
 void restore_tunnel_mtus(Netlink& netlink, const Steering& steering) {
   const std::map<int, SteeringDevice> devices = steering.list_devices();
   const std::vector<Link> links = netlink.list_links();

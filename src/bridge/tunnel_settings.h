@@ -32,10 +32,6 @@ void make_tunnel_entries_movable(Netlink& netlink, std::span<const Link> links);
 /// True if the VXLAN device `tunnel` has a root qdisc other than its default.
 bool has_root_qdisc(const Link& tunnel);
 
-/// Returns the names of the VXLAN devices with a root qdisc or an egress filter. The classifier
-/// redirects each frame before those.
-std::vector<std::string> list_bypassed_tunnels(Netlink& netlink, std::span<const Link> links);
-
 /// Undoes the change of the VXLAN devices' MTUs.
 void restore_tunnel_mtus(Netlink& netlink, const Steering& steering);
 

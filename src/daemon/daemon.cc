@@ -257,8 +257,7 @@ schema::HostStatus Daemon::get_host_status() const {
     status.set_error(build_refusal_);
   }
   if (status.error().empty()) {
-    const std::string record_error = host_.record->get_error();
-    status.set_error(record_error.empty() ? adopted_ports_.get_warning() : record_error);
+    status.set_error(host_.record->get_error());
     status.set_is_error_nonblocking(!status.error().empty());
   }
   if (host_.data_plane) {
@@ -717,7 +716,8 @@ void Daemon::run_periodic_work() {
   if (!is_idle) {
     refresh_engine_report();
   }
-  if (!controller_endpoint_.empty() && (!is_idle || !sent_telemetry_hash_)) {
+  if (!controller_endpoint_.empty() &&
+      (adopted_ports_.has_new_kernel_frames() || !is_idle || !sent_telemetry_hash_)) {
     send_telemetry();
   }
 }

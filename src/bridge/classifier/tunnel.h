@@ -3,6 +3,7 @@
 
 #include "bridge/classifier/frames.h"
 #include "bridge/classifier/owner_change.h"
+#include "bridge/classifier/tunnel_detour.h"
 #include "bridge/classifier/tunnel_features.h"
 #include "bridge/fast_path/transmit.h"
 #include "wire/directed_copy.h"
@@ -177,15 +178,15 @@ inline int send_to_tunnel(__sk_buff* skb, State& state, const SteeringDevice* or
     return kDrop;
   }
   const Addresses addresses = load_addresses(skb);
-  if (!is_group_address(addresses.destination)) {
-    return claim_frame(skb, *frame)
-               ? punt_frame(skb, state, origin->vni, addresses, source->relay_ifindex)
-               : kDrop;
+  const bool is_broadcast = is_group_address(addresses.destination);
+  if (!is_broadcast && !claim_frame(skb, *frame)) {
+    return kDrop;
   }
-  if (const uint64_t annotation = find_annotation(*origin, *source, addresses.source)) {
-    annotate_frame(skb, annotation | frame->generation);
-  }
-  return send_to_relay(state, *source);
+  uint64_t annotation = is_broadcast ? find_annotation(*origin, *source, addresses.source) : 0;
+  annotation |= annotation != 0 ? frame->generation : 0;
+  return has_detour(origin->slot)
+             ? begin_detour(skb, *origin, addresses, annotation)
+             : pass_to_daemon(skb, state, origin->vni, *source, addresses, annotation);
 }
 
 }  // namespace overlay::bridge::bpf

@@ -32,6 +32,13 @@ inline FastPathMode get_port_mode(uint32_t slot_index) {
   return modes != nullptr && index < kSlotCount ? modes->port_modes[index] : kSlowPath;
 }
 
+inline bool has_detour(uint32_t slot_index) {
+  const volatile FastPathModes* modes = find_value(mode_map, 0);
+  uint64_t index = slot_index;
+  asm volatile("" : "+r"(index));
+  return modes != nullptr && index < kSlotCount && modes->has_detour[index];
+}
+
 inline ReceiveMode get_receive_mode(bool is_geneve) {
   const volatile FastPathModes* modes = find_value(mode_map, 0);
   if (modes == nullptr) {

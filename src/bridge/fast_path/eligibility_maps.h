@@ -33,7 +33,12 @@ struct FastPathModes {
   ReceiveMode vxlan_receive_mode;
   ReceiveMode geneve_receive_mode;
   FastPathMode port_modes[kSlotCount];
+  /// By slot. See classifier/tunnel_detour.h.
+  bool has_detour[kSlotCount];
 };
+
+inline constexpr wire::MacAddress kDetourMac = 0x024f564c4454;
+inline constexpr wire::MacAddress kGroupDetourMac = 0x034f564c4454;
 
 struct NextHop {
   /// 0 if the next hop depends on the ports. The peer then has PortNextHops.

@@ -5,12 +5,13 @@
 
 #include <atomic>
 
-#include "bridge/vxlan_network.h"
+#include "bridge/fast_path/tunnel_detours.h"
 
 namespace overlay::bridge {
 namespace {
 
 constexpr size_t kPolledPeerCount = 4;
+constexpr const char* kDisabledReason = "the configuration has fast_path = false";
 
 template <typename Mode>
 void store_mode(Mode& field, Mode mode) {
@@ -33,9 +34,6 @@ FastPath::FastPath(Steering& steering, Netlink& netlink, const Settings& setting
       next_hops_(steering.get_egress_program(), routes_) {}
 
 std::vector<int> FastPath::list_descriptors() const {
-  if (!settings_.is_enabled) {
-    return {};
-  }
   std::vector<int> descriptors = filters_.list_descriptors();
   descriptors.push_back(routes_.get_descriptor());
   return descriptors;
@@ -53,9 +51,6 @@ void FastPath::set_captured_vms(std::set<AddressKey> vms) {
 }
 
 void FastPath::update_paths(std::span<const Link> links) {
-  if (!settings_.is_enabled) {
-    return select_slow_path("the configuration has fast_path = false");
-  }
   try {
     apply_changes(links);
     host_obstacle_.clear();
@@ -80,16 +75,20 @@ void FastPath::apply_changes(std::span<const Link> links) {
   if (have_filters_changed || needs_devices_ || needs_ports_) {
     select_port_modes(links);
   }
+  if (needs_devices_) {
+    update_tunnel_detours(steering_, netlink_, links, filters_.get_filters(), *modes_);
+  }
   if (have_filters_changed || have_devices_changed || needs_peers_) {
     select_receive_modes();
   }
   if (needs_peers_) {
-    next_hops_.set_peers(peers_);
+    next_hops_.set_peers(settings_.is_enabled ? std::span(peers_) : std::span<wire::Ipv4Address>());
   }
   next_hops_.update_entries(
       {.endpoint = settings_.host,
        .lane_port_count = static_cast<uint32_t>(settings_.worker_count * wire::kLaneCount),
        .filters = filters_.get_filters(),
+       .queues = queues_,
        .links = links});
   needs_devices_ = needs_peers_ = needs_ports_ = false;
 }
@@ -113,7 +112,8 @@ bool FastPath::read_devices(std::span<const Link> links) {
                                     link.addresses};
     }
   }
-  if (std::exchange(route_states_, route_states) != route_states) {
+  const bool have_queues_changed = queues_.verify_devices(links);
+  if (std::exchange(route_states_, route_states) != route_states || have_queues_changed) {
     next_hops_.invalidate_peers({});
   }
   const auto get_identity = [](const Link& link) {
@@ -129,7 +129,9 @@ bool FastPath::read_devices(std::span<const Link> links) {
 
 void FastPath::select_receive_modes() {
   const auto select_mode = [&](bool is_geneve) {
-    return select_receive_mode(filters_.get_filters(), settings_.host, is_geneve, uplinks_, peers_);
+    return settings_.is_enabled ? select_receive_mode(filters_.get_filters(), settings_.host,
+                                                      is_geneve, uplinks_, peers_)
+                                : Selection<ReceiveMode>{kReceiveSlow, kDisabledReason};
   };
   vxlan_receive_ = select_mode(false);
   geneve_receive_ = select_mode(true);
@@ -152,7 +154,9 @@ void FastPath::select_port_modes(std::span<const Link> links) {
     const Link* bridge = links_by_ifindex[port->master_ifindex];
     const Link* tunnel = links_by_ifindex[static_cast<int>(slot.tunnel_ifindex)];
     Selection<FastPathMode>& selection = port_selections_[device.slot];
-    if (bridge == nullptr || tunnel == nullptr) {
+    if (!settings_.is_enabled) {
+      selection = {kSlowPath, kDisabledReason};
+    } else if (bridge == nullptr || tunnel == nullptr) {
       selection = {kSlowPath, "its bridge has no VXLAN device"};
     } else if (captured_vms_.contains({slot.mac, device.vni, 0})) {
       selection = {kSlowPath, "a capture is running"};
@@ -173,7 +177,8 @@ void FastPath::select_port_modes(std::span<const Link> links) {
 
 void FastPath::select_slow_path(const std::string& reason) {
   if (std::exchange(host_obstacle_, reason).empty()) {
-    *modes_ = {};
+    modes_->vxlan_receive_mode = modes_->geneve_receive_mode = kReceiveSlow;
+    std::ranges::fill(modes_->port_modes, kSlowPath);
     uplinks_.clear();
     route_states_.clear();
   }

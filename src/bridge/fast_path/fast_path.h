@@ -75,6 +75,7 @@ class FastPath {
   common::FileDescriptor count_map_;
   FilterMonitor filters_;
   Routes routes_;
+  TransmitQueues queues_{steering_, netlink_};
   NextHopTable next_hops_;
   std::vector<wire::Ipv4Address> peers_;
   std::set<AddressKey> captured_vms_;

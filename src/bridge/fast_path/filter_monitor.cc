@@ -42,8 +42,7 @@ bool FilterMonitor::read_announced_changes() {
   needs_ipsec_ |= ipsec_monitor_ && io::discard_notifications(ipsec_monitor_.get());
   const bool has_changed = needs_nftables_ || needs_ipsec_;
   if (needs_nftables_) {
-    nftables_chains_.clear();
-    io::firewall::append_nftables_chains(nftables_chains_);
+    nftables_chains_ = nftables_monitor_.read_chains();
     merge_rulesets();
   }
   if (needs_ipsec_) {

@@ -88,7 +88,9 @@ uint8_t NextHopTable::add_hop(const Host& host, const io::UdpFlow& flow, PortNex
   }
   const auto [is_usable, is_new] = is_usable_by_ifindex.try_emplace(hop->ifindex, true);
   if (is_new) {
-    if (std::optional<std::string> obstacle = find_transmit_obstacle(host.filters, flow, *device)) {
+    std::optional<std::string> obstacle = find_transmit_obstacle(host.filters, flow, *device);
+    obstacle = obstacle ? obstacle : host.queues.prepare_device(host.links, *device);
+    if (obstacle) {
       is_usable->second = false;
       refuse(*std::move(obstacle));
     }

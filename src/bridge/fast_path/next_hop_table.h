@@ -7,6 +7,7 @@
 #include "bridge/bpf_map.h"
 #include "bridge/fast_path/path_selection.h"
 #include "bridge/fast_path/routes.h"
+#include "bridge/fast_path/transmit_queues.h"
 
 namespace overlay::bridge {
 
@@ -17,6 +18,7 @@ class NextHopTable {
     /// The lane ports that overlayd uses, from wire::kFirstLanePort.
     uint32_t lane_port_count;
     const HostFilters& filters;
+    TransmitQueues& queues;
     std::span<const Link> links;
   };
 

@@ -248,9 +248,13 @@ Selection<ReceiveMode> select_receive_mode(const HostFilters& filters, const Tun
   return selection;
 }
 
+bool needs_detour(const HostFilters& filters, const Link& tunnel) {
+  return filters.devices.egress_ifindexes.contains(tunnel.ifindex) || has_root_qdisc(tunnel);
+}
+
 Selection<FastPathMode> select_port_mode(const HostFilters& filters, const Link& bridge,
                                          const Link& tunnel, const Link& port) {
-  if (filters.devices.egress_ifindexes.contains(tunnel.ifindex) || has_root_qdisc(tunnel)) {
+  if (needs_detour(filters, tunnel)) {
     return {kSlowPath, fmt::format("{} has a qdisc or an egress filter", tunnel.name)};
   }
   if (std::optional<std::string> obstacle = find_bypass_obstacle(filters, bridge, tunnel, port)) {

@@ -51,6 +51,9 @@ Selection<ReceiveMode> select_receive_mode(const HostFilters& filters, const Tun
                                            bool is_geneve, std::span<const Link> uplinks,
                                            std::span<const wire::Ipv4Address> peers);
 
+/// True if the VXLAN device `tunnel` has a qdisc or an egress filter.
+bool needs_detour(const HostFilters& filters, const Link& tunnel);
+
 /// `port` and the VXLAN device `tunnel` are ports of `bridge`.
 Selection<FastPathMode> select_port_mode(const HostFilters& filters, const Link& bridge,
                                          const Link& tunnel, const Link& port);

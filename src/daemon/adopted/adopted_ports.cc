@@ -589,25 +589,11 @@ void AdoptedPorts::handle_timer() {
   }
 }
 
-void AdoptedPorts::check_tunnel_hooks(Classifier& classifier) {
-  try {
-    classifier.bypassed_tunnel_names =
-        classifier.steering.get_owner() == bridge::kOwnerDaemon
-            ? bridge::list_bypassed_tunnels(classifier.netlink, classifier.links)
-            : std::vector<std::string>();
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("cannot check the VXLAN devices' tc filters: {}", error.what());
-  }
-}
-
 void AdoptedPorts::verify_kernel_state() {
   const std::chrono::nanoseconds start_time = get_thread_cpu_time();
   if (classifier_ || !failed_vms_.empty() || needs_redirect()) {
     needs_links_ = true;
     update_ports();
-  }
-  if (classifier_) {
-    check_tunnel_hooks(*classifier_);
   }
   verification_timer_.start(std::max<protocol::Duration>(
       kVerificationInterval, (get_thread_cpu_time() - start_time) * kVerificationIntervalFactor));
@@ -666,15 +652,12 @@ std::string AdoptedPorts::get_error() const {
       count < problems_.size() ? fmt::format("; and {} more", problems_.size() - count) : "");
 }
 
-std::string AdoptedPorts::get_warning() const {
-  if (!classifier_ || classifier_->bypassed_tunnel_names.empty()) {
-    return {};
+bool AdoptedPorts::has_new_kernel_frames() {
+  if (!classifier_ || !classifier_->fast_path) {
+    return false;
   }
-  const std::span names(classifier_->bypassed_tunnel_names);
-  return fmt::format(
-      "a qdisc or an egress filter has no effect on an adopted VXLAN device; move it from {} to "
-      "the guests' ports or to nftables",
-      fmt::join(names.first(std::min(names.size(), kMaxReportedProblemCount)), ", "));
+  const bridge::FastPathCounts counts = classifier_->fast_path->get_fast_path().get_counts();
+  return !std::ranges::equal(std::exchange(kernel_frame_counts_, counts).counts, counts.counts);
 }
 
 void AdoptedPorts::add_counters(CounterMap& counters) const {

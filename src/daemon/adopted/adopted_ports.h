@@ -36,12 +36,12 @@ class AdoptedPorts {
 
   /// Empty if all is well.
   std::string get_error() const;
-  /// Names the VXLAN devices whose qdisc or egress filter has no effect. Empty if there are none.
-  std::string get_warning() const;
   /// The names of the adopted VMs of a managed host whose traffic no classifier gives to overlayd.
   const std::vector<std::string>& get_failed_vms() const { return failed_vms_; }
   /// Adds the frames that the classifier has dropped or forwarded.
   void add_counters(CounterMap& counters) const;
+  /// True if the classifier has forwarded a frame since the last call.
+  bool has_new_kernel_frames();
   /// Returns nothing unless overlayd is the owner of an adopted host.
   std::optional<bridge::FastPathStatus> get_fast_path_status() const;
   /// Puts the ports of `vms` on the slow path, and lets those of the previous call leave it.
@@ -67,7 +67,6 @@ class AdoptedPorts {
     std::optional<FastPathMonitor> fast_path;
     /// Of the programs, the segmenter, the uplinks and the record.
     std::vector<std::string> host_problems;
-    std::vector<std::string> bypassed_tunnel_names;
     /// `overlay-adopt sync` writes sticky ones while the kernel is the owner.
     bool has_movable_entries = false;
     /// This process has installed it, so no port has an identity from an earlier one.
@@ -105,7 +104,6 @@ class AdoptedPorts {
   void publish_slots();
   void set_problems(std::vector<std::string> problems);
   void handle_timer();
-  static void check_tunnel_hooks(Classifier& classifier);
   void verify_kernel_state();
 
   const Config& config_;
@@ -127,6 +125,7 @@ class AdoptedPorts {
   std::vector<std::string> failed_vms_;
   std::set<bridge::AddressKey> captured_vms_;
   ReceiveLease receive_lease_{loop_, host_};
+  bridge::FastPathCounts kernel_frame_counts_{};
   EventLoop::Timer timer_;
   EventLoop::Timer verification_timer_;
 };

@@ -70,7 +70,8 @@ class Attribute {
 std::string get_table_name(const Attribute& message) { return message[NFTA_TABLE_NAME].get_text(); }
 
 bool is_own_table(std::string_view name) {
-  return name == "overlayd" || name.starts_with("overlayd-") || name == "overlay_adopt";
+  return name == "overlayd" || name.starts_with("overlayd-") || name == "overlay_adopt" ||
+         name.starts_with("overlay-adopt-");
 }
 
 const std::map<uint8_t, std::pair<Family, const char*>> kFamilies = {
@@ -173,7 +174,7 @@ std::string decrement_number(std::string number) {
 
 class Reader {
  public:
-  explicit Reader(Ruleset& ruleset) : ruleset_(ruleset) {}
+  Reader(nl_sock* socket, Ruleset& ruleset) : socket_(socket), ruleset_(ruleset) {}
 
   void read_chains() {
     dump_objects(NFT_MSG_GETTABLE, [&](uint8_t family, const Attribute& table) {
@@ -218,8 +219,8 @@ class Reader {
   void run_dump(const nftables::Message& request,
                 const std::function<void(uint8_t, const Attribute&)>& visit) {
     constexpr std::string_view kOperation = "list the nftables rules";
-    check_netlink_result(::nl_send_auto(socket_.get(), request.get()), kOperation);
-    const int result = receive_messages(socket_.get(), [&](nlmsghdr* header) {
+    check_netlink_result(::nl_send_auto(socket_, request.get()), kOperation);
+    const int result = receive_messages(socket_, [&](nlmsghdr* header) {
       visit(static_cast<const nfgenmsg*>(::nlmsg_data(header))->nfgen_family, Attribute(header));
     });
     if (result != -NLE_DUMP_INTR && result != -NLE_OBJ_NOTFOUND) {
@@ -410,14 +411,21 @@ class Reader {
     }
   }
 
+  nl_sock* socket_;
   Ruleset& ruleset_;
-  NetlinkSocket socket_ = nftables::open_rule_socket();
   std::map<TableKey, Table> tables_;
 };
 
 }  // namespace
 
-void append_nftables_chains(Ruleset& ruleset) { Reader(ruleset).read_chains(); }
+Ruleset NftablesMonitor::read_chains() {
+  // After a failure, the socket may still have the rest of a dump.
+  NetlinkSocket socket = query_socket_ ? std::move(query_socket_) : nftables::open_rule_socket();
+  Ruleset ruleset;
+  Reader(socket.get(), ruleset).read_chains();
+  query_socket_ = std::move(socket);
+  return ruleset;
+}
 
 NftablesMonitor::NftablesMonitor() {
   ::nl_socket_disable_seq_check(socket_.get());

@@ -7,19 +7,20 @@
 
 namespace overlay::io::firewall {
 
-/// A concurrent transaction can leave the result inconsistent. NftablesMonitor then has a change.
-void append_nftables_chains(Ruleset& ruleset);
-
 class NftablesMonitor {
  public:
   NftablesMonitor();
   /// Readable after a transaction.
   int get_descriptor() const { return ::nl_socket_get_fd(socket_.get()); }
-  /// True if append_nftables_chains() may have another result than at the last call.
+  /// True if read_chains() may have another result than at the last call.
   bool consume_changes();
+  /// A concurrent transaction can leave the result inconsistent, and is then a change.
+  Ruleset read_chains();
 
  private:
   NetlinkSocket socket_ = open_netlink_socket(NETLINK_NETFILTER);
+  /// Closing such a socket can wait for an RCU grace period.
+  NetlinkSocket query_socket_{nullptr, ::nl_socket_free};
 };
 
 }  // namespace overlay::io::firewall

@@ -1,0 +1,42 @@
+// Makes a lane's packets take one queue of a NIC, so that they keep their order when a flow changes
+// between the classifier and overlayd. Linux would select the queue by the sending CPU (XPS) or by
+// the socket, and fq_codel by the socket's or the guest's hash. Only tc's skbedit action overrides
+// XPS, so each such NIC gets a clsact qdisc and an egress filter.
+#pragma once
+
+#include <chrono>
+
+#include "bridge/steering.h"
+
+namespace overlay::bridge {
+
+class TransmitQueues {
+ public:
+  TransmitQueues(Steering& steering, Netlink& netlink) : steering_(steering), netlink_(netlink) {}
+
+  /// Adds the filters that `device` and those below it need. Returns why that has failed.
+  std::optional<std::string> prepare_device(std::span<const Link> links, const Link& device);
+  /// Repeats that for all earlier devices. Returns true if a result has changed.
+  bool verify_devices(std::span<const Link> links);
+
+ private:
+  struct Nic {
+    /// Of the filter that this process has added, or 0.
+    uint32_t queue_count = 0;
+    /// An attempt can delay the NIC's packets, so one that has failed is not repeated before this.
+    std::chrono::steady_clock::time_point retry_time;
+    std::string error;
+  };
+
+  std::optional<std::string> add_filters(std::span<const Link> links, const Link& device);
+  /// These throw std::runtime_error.
+  void prepare_nic(const Link& link);
+  void add_filter(const Link& link, uint32_t queue_count);
+
+  Steering& steering_;
+  Netlink& netlink_;
+  std::map<int, std::optional<std::string>> results_;
+  std::map<int, Nic> nics_;
+};
+
+}  // namespace overlay::bridge
