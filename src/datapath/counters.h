@@ -12,6 +12,7 @@ namespace overlay::datapath {
 #define OVERLAY_COUNTERS(X)                                                                       \
   X(kSentVxlan, wire::kFormatInfo[0].sent_counter_name, "Tenant frames sent in the format")       \
   X(kSentGeneve, wire::kFormatInfo[1].sent_counter_name, "Tenant frames sent in the format")      \
+  X(kKernelSent, "kernel_sent", "The sent tenant frames that never left the kernel")              \
   X(kReceivedVxlan, wire::kFormatInfo[0].received_counter_name,                                   \
     "Tenant frames received in the format")                                                       \
   X(kReceivedGeneve, wire::kFormatInfo[1].received_counter_name,                                  \

@@ -5,10 +5,11 @@ from harness.guest import Guest, LinuxGuest, TapGuest
 from harness.host import Host
 from harness.layout import Layout
 from harness.namespace import Namespace, SetupError, poll_until, run_command, wait_until
-from harness.stream import FrameStream, Stream, TcpStream
+from harness.stream import DatagramStream, FrameStream, Stream, TcpStream
 from harness.underlay import RoutedUnderlay, SwitchedUnderlay, Underlay
 
 __all__ = [
+    "DatagramStream",
     "Fleet",
     "FrameStream",
     "Guest",

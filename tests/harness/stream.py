@@ -11,7 +11,7 @@ import time
 import zlib
 from dataclasses import dataclass, field
 
-from harness.guest import ETHER_TYPE, parse_mac
+from harness.guest import ETHER_TYPE, SO_RCVBUFFORCE, parse_mac
 from harness.namespace import poll_until, wait_until
 
 
@@ -144,19 +144,23 @@ class FrameStream(Stream):
     def __init__(
         self, sender, receiver, frames_per_second=500, frame_size=128, destination_mac=None
     ):
+        # Each frame has it directly before its number.
+        self.identifier = os.urandom(4)
         self._header = (
             parse_mac(destination_mac or receiver.mac)
             + parse_mac(sender.mac)
             + struct.pack("!H", ETHER_TYPE)
-            + os.urandom(4)
+            + self.identifier
         )
-        self._input = receiver.open_frame_descriptor()
-        self._output = sender.open_frame_descriptor()
+        self._input, self._output = self._open_descriptors(sender, receiver)
         self._interval_s, self._frame_size = 1 / frames_per_second, frame_size
         self._report = FrameReport()
         self._numbers = set()
         self._highest_number = -1
         super().__init__(sender, receiver)
+
+    def _open_descriptors(self, sender, receiver):
+        return receiver.open_frame_descriptor(), sender.open_frame_descriptor()
 
     def _has_passed(self, count):
         return self._highest_number > count
@@ -201,3 +205,18 @@ class FrameStream(Stream):
         report.lost = sorted(set(range(self.sent_count)) - self._numbers)
         report.max_gap_s = self.max_gap_s
         return report
+
+
+class DatagramStream(FrameStream):
+    """The same as UDP datagrams between Linux guests. Unlike those frames, they can take the fast
+    path."""
+
+    def _open_descriptors(self, sender, receiver):
+        with receiver.enter_namespace():
+            server = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        server.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
+        server.bind((receiver.ipv4, 0))
+        with sender.enter_namespace():
+            client = socket.socket(type=socket.SOCK_DGRAM)
+        client.connect(server.getsockname())
+        return server.detach(), client.detach()

@@ -71,8 +71,9 @@ void KernelLanes::write_terms(uint8_t lane, const LaneGrant& grant, bool changes
 
 void KernelLanes::add_counts(uint8_t lane, uint64_t word) {
   const uint32_t sent_count = word >> kLaneCountShift;
-  counters_[get_format_counter(kSentVxlan, get_terms(word).format)] +=
-      sent_count - std::exchange(lanes_[lane].sent_count, sent_count);
+  const uint32_t increase = sent_count - std::exchange(lanes_[lane].sent_count, sent_count);
+  counters_[get_format_counter(kSentVxlan, get_terms(word).format)] += increase;
+  counters_[kKernelSent] += increase;
 }
 
 uint32_t KernelLanes::get_sent_count(uint8_t lane) {

@@ -1,0 +1,29 @@
+"""Runs the fast path's tests on Debian's kernels in QEMU."""
+
+from pathlib import Path
+
+from harness.debian_kernel import run_on_debian_kernel
+
+DIRECTORY = Path(__file__).resolve().parent
+MODULES = ("geneve", "bonding", "8021q", "act_skbedit", "sch_fq_codel", "xfrm_user")
+
+
+def run_tests(version, name):
+    arguments = [DIRECTORY.parent / "harness/run", DIRECTORY / name]
+    assert run_on_debian_kernel(arguments, MODULES, version, timeout_s=580) == 0
+
+
+def test_cutover_on_linux_6_1():
+    run_tests("6.1", "test_cutover.py::test_connections_survive_every_step")
+
+
+def test_cutover_on_linux_6_12():
+    run_tests("6.12", "test_cutover.py::test_connections_survive_every_step")
+
+
+def test_devices_of_linux_6_1():
+    run_tests("6.1", "debian_cases.py")
+
+
+def test_devices_of_linux_6_12():
+    run_tests("6.12", "debian_cases.py")

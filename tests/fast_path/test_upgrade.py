@@ -1,0 +1,29 @@
+"""A host that release 0.4.0 has adopted. PREVIOUS_RELEASE names that release's programs."""
+
+import os
+from pathlib import Path
+
+from harness import DatagramStream, LinuxGuest, TcpStream
+from path_checks import adopt_host, assert_clean, assert_fast_path, sample_counters, set_stage
+
+
+def test_handover_from_the_previous_release(fleet):
+    release = Path(os.environ["PREVIOUS_RELEASE"])
+    hosts = first_host, second_host = fleet.create_hosts(2)
+    first, second = LinuxGuest(first_host), LinuxGuest(second_host)
+    fleet.apply_inventory(keys_by_vm={first: "tags = [7, 9]", second: "tags = [9]"})
+    for host in hosts:
+        # As a NIC does, so that no packet arrives with an unfinished checksum.
+        host.run_shell("ethtool -K eth0 tx off gro on")
+        host.start_daemon(bin_directory=release)
+        adopt_host(host, bin_directory=release)
+    streams = [stream(*guests) for stream in (TcpStream, DatagramStream)
+               for guests in ((first, second), (second, first))]
+    set_stage(fleet, "switched")
+    first_host.hand_over()
+    # The two releases exchange frames for a while.
+    sample_counters(first_host, ["sent", "received"])
+    second_host.hand_over()
+    for host in hosts:
+        assert_fast_path(host, "geneve")
+    assert_clean(*streams)
