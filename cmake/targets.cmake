@@ -62,8 +62,11 @@ function(overlay_embed_bpf)
   foreach(name IN LISTS ARG_UNPARSED_ARGUMENTS)
     cmake_path(GET name FILENAME file_name)
     set(object ${CMAKE_CURRENT_BINARY_DIR}/${file_name}.bpf.o)
+    # Linux 6.18 rejects type information with template arguments in a name, and without that
+    # information verifies a global function again at each call.
     add_custom_command(OUTPUT ${object} DEPENDS ${name}.bpf.cc DEPFILE ${object}.d
       VERBATIM COMMAND ${BPF_COMPILER} -std=c++20 -target bpf -mcpu=${ARG_CPU} -O2 -g -Wall -Werror
+        -gsimple-template-names
         -fno-exceptions -D_GNU_SOURCE -D__${CMAKE_SYSTEM_PROCESSOR}__ -I${PROJECT_SOURCE_DIR}/src
         -nostdlibinc ${host_includes} -MD -MF ${object}.d
         -c ${CMAKE_CURRENT_SOURCE_DIR}/${name}.bpf.cc -o ${object})

@@ -25,7 +25,8 @@ inline uint32_t select_segmenter_mark(__sk_buff* skb, State& state, const Tunnel
   if (!is_lane_port(packet.get_source_port())) {
     return packet.is_geneve ? 0 : mark;
   }
-  const bool needs_segmenter = is_merged || has_unfinished_checksum(skb, packet);
+  const bool needs_segmenter =
+      is_merged || (!packet.has_checksum() && has_unfinished_checksum(skb, packet));
   if (!needs_segmenter && state.segmenter_packet_count <= 0) {
     return 0;
   }
@@ -188,7 +189,9 @@ inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevic
     record_detour(ip, 0);
     return send_to_kernel(skb);
   }
-  if (const int action = admit_packet(skb, state, packet); action != kPunt) {
+  if (may_be_datagram_run(skb, packet)) {
+    punt_datagram_run(skb, packet);
+  } else if (const int action = overlay_admit_packet(skb, &packet); action != kPunt) {
     record_detour(ip, 0);
     return action;
   }

@@ -151,14 +151,11 @@ inline bool may_skip_stack(__sk_buff* skb, const TunnelPacket& packet, const Inn
          call_helper<BPF_FUNC_csum_level>(skb, uint64_t{BPF_CSUM_LEVEL_QUERY}) >= 0;
 }
 
-/// Returns kPunt, after counting the packet, or what the classifier must return.
+/// For a packet that is no run of datagrams. Returns kPunt, after counting the packet, or what the
+/// classifier must return.
 inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
   datapath::ReceiveTables* tables = find_value(receive_map, 0);
-  if (tables == nullptr || load_once(tables->expiry_ns) == 0) {
-    return kPunt;
-  }
-  if (may_be_datagram_run(skb, packet)) {
-    punt_datagram_run(skb, *tables, packet);
+  if (tables == nullptr) {
     return kPunt;
   }
   InnerFrame frame;
@@ -230,3 +227,12 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
 
 }  // namespace overlay::bridge::bpf
 #pragma clang attribute pop
+
+extern "C" [[gnu::noinline]] int overlay_admit_packet(__sk_buff* skb,
+                                                      overlay::bridge::bpf::TunnelHeaders* packet) {
+  using namespace overlay::bridge::bpf;
+  State* state = find_value(state_map, 0);
+  return state != nullptr && packet != nullptr
+             ? admit_packet(skb, *state, *static_cast<TunnelPacket*>(packet))
+             : kPunt;
+}

@@ -80,7 +80,7 @@ inline const SteeringDevice* find_bypassed_tunnel(__sk_buff* skb, const Steering
 }
 
 /// For the ingress of a VXLAN device, if get_admitted_verdict() is not 0.
-inline int deliver_admitted_frame(__sk_buff* skb, State& state, const SteeringDevice& tunnel) {
+inline int finish_admitted_frame(__sk_buff* skb, State& state, const SteeringDevice& tunnel) {
   datapath::ReceiveTables* tables = find_value(receive_map, 0);
   if (tables == nullptr) {
     return kDrop;
@@ -124,3 +124,18 @@ inline int deliver_admitted_frame(__sk_buff* skb, State& state, const SteeringDe
 
 }  // namespace overlay::bridge::bpf
 #pragma clang attribute pop
+
+extern "C" [[gnu::noinline]] int overlay_deliver_frame(__sk_buff* skb, uint32_t slot_index,
+                                                       uint32_t vni) {
+  using namespace overlay::bridge;
+  bpf::State* state = find_value(bpf::state_map, 0);
+  return state != nullptr ? bpf::finish_admitted_frame(skb, *state, {kRoleTunnel, slot_index, vni})
+                          : bpf::kDrop;
+}
+
+namespace overlay::bridge::bpf {
+[[gnu::always_inline]] inline int deliver_admitted_frame(__sk_buff* skb, State&,
+                                                         const SteeringDevice& device) {
+  return overlay_deliver_frame(skb, device.slot, device.vni);
+}
+}  // namespace overlay::bridge::bpf

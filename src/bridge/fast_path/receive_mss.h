@@ -3,41 +3,39 @@
 
 #include "bridge/classifier/common.h"
 
-#pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
 
 inline constexpr uint32_t kMinTcpHeaderSize = 20;
 inline constexpr uint32_t kTcpFlagsOffset = 13;
 inline constexpr uint8_t kTcpSynFlag = 0x02;
 
-/// Returns the offset of the MSS option's value, or 0 if there is none that may be changed.
-inline uint32_t find_mss_value(const __sk_buff* skb, uint32_t offset, uint32_t end_offset) {
+}  // namespace overlay::bridge::bpf
+
+/// One step of the search for the MSS option. Bits 0-15 of `position` are the next option's offset,
+/// which is 0 at the end. The other bits are the offset of a value that may be changed, or 0.
+///
+/// The verifier knows nothing about a global function's result. Otherwise it would follow each
+/// sequence of option sizes.
+extern "C" [[gnu::noinline]] uint32_t overlay_read_tcp_option(__sk_buff* skb, uint32_t position,
+                                                              uint32_t end_offset) {
   enum : uint8_t { kEndOfList = 0, kNoOperation = 1, kMss = 2, kAuthentication = 29 };
-  constexpr int kMaxOptionCount = 40;
-  uint32_t value_offset = 0;
-#pragma nounroll
-  for (int count = 0; count < kMaxOptionCount && offset + 2 <= end_offset; ++count) {
-    alignas(2) uint8_t option[2];
-    if (load_bytes(skb, offset, option, sizeof option) != 0 || option[0] == kEndOfList) {
-      break;
-    }
-    if (option[0] == kAuthentication) {
-      return 0;
-    }
-    const uint32_t size = option[0] == kNoOperation ? 1 : option[1];
-    if (size == 0 || offset + size > end_offset) {
-      break;
-    }
-    value_offset = option[0] == kMss && size == 4 ? offset + 2 : value_offset;
-    offset += size;
+  const uint32_t offset = position & 0xffff;
+  alignas(2) uint8_t option[2];
+  if (offset + sizeof option > end_offset ||
+      overlay::io::bpf::load_bytes(skb, offset, option, sizeof option) != 0) {
+    return position - offset;
   }
-  return value_offset;
+  if (option[0] == kAuthentication) {
+    return 0;
+  }
+  const uint32_t size = option[0] == kNoOperation ? 1 : option[1];
+  if (option[0] == kEndOfList || size == 0 || offset + size > end_offset) {
+    return position - offset;
+  }
+  return option[0] == kMss && size == 4 ? (offset + 2) << 16 | (offset + size) : position + size;
 }
 
-}  // namespace overlay::bridge::bpf
-#pragma clang attribute pop
-
-/// Returns 1 if it has changed the frame. The verifier checks a global function only once.
+/// Returns 1 if it has changed the frame.
 extern "C" [[gnu::noinline]] int overlay_clamp_mss(__sk_buff* skb, uint32_t max_frame_size) {
   using namespace overlay::bridge::bpf;
   constexpr uint32_t kChecksumOffset = 16;
@@ -68,8 +66,13 @@ extern "C" [[gnu::noinline]] int overlay_clamp_mss(__sk_buff* skb, uint32_t max_
       (header[kTcpFlagsOffset] & kTcpSynFlag) == 0 || max_frame_size <= overhead) {
     return 0;
   }
-  const uint32_t value_offset =
-      find_mss_value(skb, tcp_offset + kMinTcpHeaderSize, tcp_offset + (header[12] >> 4) * 4);
+  constexpr int kMaxOptionCount = 40;
+  uint32_t position = tcp_offset + kMinTcpHeaderSize;
+#pragma nounroll
+  for (int count = 0; count < kMaxOptionCount && (position & 0xffff) != 0; ++count) {
+    position = overlay_read_tcp_option(skb, position, tcp_offset + (header[12] >> 4) * 4);
+  }
+  const uint32_t value_offset = position >> 16;
   uint16_t old_value = 0;
   if (value_offset == 0 || load_bytes(skb, value_offset, &old_value, sizeof old_value) != 0 ||
       swap_big_endian(old_value) <= max_frame_size - overhead) {

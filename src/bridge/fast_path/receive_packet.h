@@ -33,12 +33,15 @@ uint64_t sum_words(const uint8_t* bytes) {
   return sum;
 }
 
-struct TunnelPacket {
+/// A global function's parameter cannot have methods.
+struct TunnelHeaders {
   /// The IPv4 header without its options, and then the UDP and tunnel headers.
   alignas(8) uint8_t headers[kIpv4HeaderSize + kTunnelHeaderSize];
   uint32_t udp_offset;
   bool is_geneve;
+};
 
+struct TunnelPacket : TunnelHeaders {
   const uint8_t* get_ip() const { return headers; }
   const uint8_t* get_udp() const { return headers + kIpv4HeaderSize; }
   uint32_t get_ip_size() const { return load_big_endian<uint16_t>(headers + 2); }
@@ -101,22 +104,16 @@ inline bool is_merged_inside_tunnel(const __sk_buff* skb, uint32_t frame_offset)
          load_big_endian<uint16_t>(ip + 4) + kIpv6HeaderSize == ip_size;
 }
 
-/// True if a classifier behind a veth pair has left the inner checksum to an offload. No helper
-/// tells that, but Linux ignores an update of a checksum in such a packet.
+/// True if a sender behind a veth pair has left the outer or the inner checksum to an offload. No
+/// helper tells that, but Linux ignores an update of a checksum in such a packet.
 inline bool has_unfinished_checksum(__sk_buff* skb, const TunnelPacket& packet) {
-  if (packet.has_checksum()) {
-    return false;
-  }
   const uint32_t offset = packet.udp_offset + 6;
-  uint16_t checksum = 0;
-  replace_l4_checksum(skb, offset, 0, 1, sizeof checksum);
-  load_bytes(skb, offset, &checksum, sizeof checksum);
-  if (checksum == 0) {
-    return true;
-  }
-  checksum = 0;
-  store_bytes(skb, offset, &checksum, sizeof checksum, 0);
-  return false;
+  const uint16_t original = swap_big_endian(load_big_endian<uint16_t>(packet.get_udp() + 6));
+  uint16_t updated = 0;
+  replace_l4_checksum(skb, offset, 0, 1, sizeof updated);
+  load_bytes(skb, offset, &updated, sizeof updated);
+  store_bytes(skb, offset, &original, sizeof original, 0);
+  return updated == original;
 }
 
 inline void set_outer_ttl(__sk_buff* skb, const TunnelPacket& packet, uint8_t ttl) {
@@ -144,6 +141,10 @@ inline long shrink_packet(__sk_buff* skb, uint32_t size, bpf_adj_room_mode mode,
 inline bool convert_to_vxlan(__sk_buff* skb, TunnelPacket& packet, uint64_t option_sum,
                              uint16_t vxlan_port) {
   const uint32_t option_size = packet.get_option_size();
+  // Linux would no longer find an unfinished checksum, and the packet has crossed no wire.
+  if (packet.has_checksum() && has_unfinished_checksum(skb, packet)) {
+    store_big_endian<uint16_t>(packet.headers + kIpv4HeaderSize + 6, 0);
+  }
   if (option_size != 0 &&
       shrink_packet(skb, option_size, BPF_ADJ_ROOM_NET, BPF_F_ADJ_ROOM_NO_CSUM_RESET) != 0) {
     return false;

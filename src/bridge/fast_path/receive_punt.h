@@ -53,11 +53,14 @@ extern "C" [[gnu::noinline]] int overlay_count_datagram(__sk_buff* skb, uint32_t
 namespace overlay::bridge::bpf {
 
 /// For a packet that may_be_datagram_run().
-inline void punt_datagram_run(__sk_buff* skb, datapath::ReceiveTables& tables,
-                              const TunnelPacket& packet) {
+inline void punt_datagram_run(__sk_buff* skb, const TunnelPacket& packet) {
   // UDP_MAX_SEGMENTS of Linux.
   constexpr int kMaxDatagramCount = 128;
-  const uint32_t period = load_once(tables.period);
+  datapath::ReceiveTables* tables = find_value(receive_map, 0);
+  if (tables == nullptr) {
+    return;
+  }
+  const uint32_t period = load_once(tables->period);
   uint32_t offset = packet.udp_offset + kUdpHeaderSize;
   int is_counted = 0;
 #pragma nounroll
@@ -66,7 +69,7 @@ inline void punt_datagram_run(__sk_buff* skb, datapath::ReceiveTables& tables,
     offset += skb->gso_size;
   }
   if (is_counted != 0) {
-    mark_punt(skb, tables, packet, period, /*is_follower=*/false);
+    mark_punt(skb, *tables, packet, period, /*is_follower=*/false);
   }
 }
 

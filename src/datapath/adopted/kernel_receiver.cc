@@ -52,9 +52,6 @@ void KernelReceiver::set_maps(std::shared_ptr<ReceiveMaps> maps) {
     });
     // An earlier process may have left counts.
     std::atomic_ref(maps_->tables->has_traffic).store(1);
-    // The classifier must count punts from this period on.
-    uint64_t no_expiry = 0;
-    std::atomic_ref(maps_->tables->expiry_ns).compare_exchange_strong(no_expiry, 1);
   }
 }
 

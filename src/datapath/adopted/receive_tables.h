@@ -112,8 +112,7 @@ struct ReceiveTables {
   /// The classifier counts new packets in `period`. `oldest_period` is the same or one less.
   uint32_t period;
   uint32_t oldest_period;
-  /// Packets are punted from this time on, because the tables may be outdated. Until it is first
-  /// set, they are not counted either.
+  /// Packets are punted from this time on, because the tables may be outdated.
   uint64_t expiry_ns;
   /// A packet was counted since the engine has cleared this.
   uint32_t has_traffic;
