@@ -8,6 +8,7 @@
 #include "controller/restore/restore.h"
 #include "controller/rollout/exempt_hosts.h"
 #include "controller/rollout/waves.h"
+#include "inventory/vxlan_port.h"
 
 namespace overlay::controller {
 namespace {
@@ -115,7 +116,8 @@ grpc::Status decide_join(const schema::Hello& hello, Decision& decision) {
                         common::format_ipv4(entry->host.address()),
                         common::format_ipv4(hello.address()))};
   }
-  if (const std::string refusal = describe_host_refusal(hello.software_version());
+  if (const std::string refusal = describe_host_refusal(
+          hello.software_version(), inventory::get_vxlan_port(decision.state.inventory));
       !refusal.empty()) {
     record_refused_version(hello, decision);
     // FAILED_PRECONDITION would end that overlayd, and cut off its VMs.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "inventory/request_error.h"
+#include "wire/udp_port.h"
 
 namespace overlay::controller {
 namespace {
@@ -20,7 +21,13 @@ bool is_cpp_client(const grpc::ServerContext& context) {
 
 }  // namespace
 
-std::string describe_host_refusal(const std::string& software_version) {
+std::string describe_host_refusal(const std::string& software_version, uint32_t vxlan_port) {
+  if (software_version.starts_with("0.4.") &&
+      wire::resolve_vxlan_port(vxlan_port) != wire::kKernelFormatInfo.udp_port) {
+    return fmt::format(
+        "overlayd {} cannot use the fleet's vxlan_port {}; upgrade it to " OVERLAY_VERSION,
+        software_version, vxlan_port);
+  }
   if (!software_version.starts_with("0.2.") && !software_version.starts_with("0.3.")) {
     return {};
   }

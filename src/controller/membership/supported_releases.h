@@ -10,8 +10,9 @@
 
 namespace overlay::controller {
 
-/// Empty if a host whose overlayd has `software_version` may join.
-std::string describe_host_refusal(const std::string& software_version);
+/// Empty if a host whose overlayd has `software_version` may join a fleet with that
+/// schema::Host::vxlan_port.
+std::string describe_host_refusal(const std::string& software_version, uint32_t vxlan_port = 0);
 
 /// Throws inventory::RequestError for an `apply` of their overlayctl. Its other requests equal
 /// those of release 0.4.0.

@@ -86,7 +86,7 @@ void refuse_stacked_interface(const std::string& interface, bool is_bond_member)
 void refuse_ipsec_policy() {
   if (IpsecPolicies::read_from_kernel().has_vxlan_port_policy()) {
     throw std::runtime_error(
-        "an IPsec policy protects UDP port 4789, and the af-xdp uplink would send in clear text: "
+        "an IPsec policy protects VXLAN's port, and the af-xdp uplink would send in clear text: "
         "use the udp uplink");
   }
 }
