@@ -84,7 +84,8 @@ class Adoption {
   std::optional<OwnerChangeResult> take_over_host() {
     const bool is_adopted = steering_ && steering_->get_owner() == bridge::kOwnerDaemon;
     networks_ = read_vxlan_networks(netlink_, links_);
-    if (const uint16_t port = wire::get_vxlan_port(); port != wire::kKernelFormatInfo.udp_port) {
+    if (const uint16_t port = wire::get_vxlan_port();
+        port != wire::kKernelFormatInfo.udp_port && !options_.is_dry_run) {
       if (view_.vxlan_port == 0) {
         options_.set_vxlan_port(port);
       }
@@ -112,6 +113,9 @@ class Adoption {
     check_problems(problems);
     options_.check_manageable();
     check_writable(state_directory);
+    if (options_.is_dry_run) {
+      return std::nullopt;
+    }
 
     try {
       Steering& steering = prepare_classifier(record, uplinks, daemon);

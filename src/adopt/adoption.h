@@ -25,6 +25,8 @@ struct AdoptionOptions {
   std::set<uint64_t> ignored_macs;
   /// Proceeds although some traffic will be cut off.
   bool is_forced = false;
+  /// A take-over only checks what it can without a change.
+  bool is_dry_run = false;
   /// Throws if the controllers would refuse set_managed(true). Changes nothing.
   std::function<void()> check_manageable;
   ListEchoHosts list_echo_hosts;

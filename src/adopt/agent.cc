@@ -155,6 +155,9 @@ bool Agent::apply_events() {
     if (message.has_assignment()) {
       history_id_ = message.assignment().revision_history_id();
     }
+    if (message.command().has_adoption()) {
+      start_command(message.command());
+    }
     if (port_watch_ && message.has_port_answer()) {
       port_watch_->on_answer(message.port_answer());
     }
@@ -263,7 +266,9 @@ void Agent::run_once(Clock::duration timeout) {
 void Agent::send_status(bool is_forced) {
   schema::HostMessage message;
   schema::HostStatus& status = *message.mutable_status() = status_;
-  if (status.error().empty() && !port_error_.empty()) {
+  if (const std::string error = runner_ ? runner_->get_error() : ""; !error.empty()) {
+    status.set_error(error);
+  } else if (status.error().empty() && !port_error_.empty()) {
     // A device's name can have any bytes, and protobuf takes only UTF-8.
     status.set_error(absl::StrReplaceAll(absl::CHexEscape(port_error_), {{"\\'", "'"}}));
     status.set_is_error_nonblocking(true);
@@ -291,6 +296,26 @@ bool Agent::update_entries() {
     status_.set_error(error.what());
   }
   return true;
+}
+
+void Agent::accept_commands(std::vector<std::string> arguments) {
+  runner_.emplace(std::move(arguments), [this](schema::CommandResult result) {
+    schema::HostMessage message;
+    *message.mutable_result() = std::move(result);
+    client_.send_message(std::move(message));
+    // The status has the runner's error.
+    push_event(schema::ControllerMessage());
+  });
+}
+
+void Agent::start_command(const schema::Command& command) {
+  if (runner_) {
+    return runner_->add_command(command);
+  }
+  schema::HostMessage message;
+  message.mutable_result()->set_id(command.id());
+  message.mutable_result()->set_error("it runs `overlay-adopt sync`; run `overlay-adopt agent`");
+  client_.send_message(std::move(message));
 }
 
 void Agent::update_ports() {

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <variant>
 
+#include "adopt/adoption_runner.h"
 #include "adopt/fdb_monitor.h"
 #include "adopt/host_sync.h"
 #include "adopt/port_watch.h"
@@ -23,6 +24,9 @@ class Agent {
   /// Connects at once. `mode` is not AGENT_MODE_NONE. Without `port_options`, it reports no port.
   Agent(std::string host_name, daemon::ControllerConfig controller, SyncOptions options,
         schema::AgentMode mode, const std::optional<PortWatchOptions>& port_options = std::nullopt);
+
+  /// Lets the controllers run take-over and hand-back with these arguments.
+  void accept_commands(std::vector<std::string> arguments);
 
   /// For AGENT_MODE_SINGLE_RUN. Returns once the store has the acknowledgement. Throws RefusalError
   /// or common::InputError if a controller refuses the host, and else std::runtime_error.
@@ -46,6 +50,7 @@ class Agent {
   /// Returns false if overlayd has the traffic.
   bool update_entries();
   void update_ports();
+  void start_command(const schema::Command& command);
   /// Sends the status if it has changed, or if `is_forced`.
   void send_status(bool is_forced);
   /// True if a VXLAN device has a VNI that neither the tables nor the stream's Hello had.
@@ -85,8 +90,9 @@ class Agent {
   std::mutex mutex_;
   std::vector<Event> events_;
   common::FileDescriptor event_descriptor_;
-  /// Last, because its thread pushes events.
+  /// Last, because their threads push events.
   daemon::ControllerClient client_;
+  std::optional<AdoptionRunner> runner_;
 };
 
 }  // namespace overlay::adopt

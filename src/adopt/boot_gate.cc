@@ -1,12 +1,8 @@
 #include "adopt/boot_gate.h"
 
-#include <spawn.h>
 #include <spdlog/spdlog.h>
-#include <sys/wait.h>
 
-#include <array>
-
-#include "common/system_error.h"
+#include "adopt/subprocess.h"
 #include "daemon/config.h"
 
 namespace overlay::adopt {
@@ -15,12 +11,11 @@ namespace {
 constexpr const char* kUnitName = "overlay-gate.service";
 
 bool run_systemctl(const char* verb) {
-  const std::array<const char*, 5> arguments{"systemctl", "--quiet", verb, kUnitName, nullptr};
-  pid_t pid = 0;
-  int status = 0;
-  return posix_spawnp(&pid, arguments[0], nullptr, nullptr,
-                      const_cast<char* const*>(arguments.data()), environ) == 0 &&
-         common::retry_on_interrupt([&] { return waitpid(pid, &status, 0); }) == pid && status == 0;
+  try {
+    return run_process({"systemctl", "--quiet", verb, kUnitName}).is_success;
+  } catch (const std::system_error&) {
+    return false;
+  }
 }
 
 }  // namespace

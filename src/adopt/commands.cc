@@ -11,6 +11,7 @@
 #include "adopt/agent.h"
 #include "adopt/daemon_client.h"
 #include "adopt/import.h"
+#include "adopt/join.h"
 #include "adopt/libvirt_hook.h"
 #include "adopt/preconditions.h"
 #include "adopt/vxlan_port.h"
@@ -55,6 +56,18 @@ std::chrono::steady_clock::duration to_duration(double seconds) {
 daemon::ControllerConfig make_controller_config(const ctl::ClientOptions& options) {
   ctl::validate_endpoints(options);
   return {options.endpoints, ctl::find_tls_files(options), std::string(controller::kServerName)};
+}
+
+Arguments add_daemon_config(Arguments arguments) {
+  const toml::table document = common::parse_toml_file(arguments.adoption.paths.config_file);
+  common::TomlReader root(document);
+  arguments.host_name = root.get<std::string>("name");
+  arguments.adoption.paths.runtime_directory =
+      root.get_path("runtime_directory", daemon::kDefaultRuntimeDirectory);
+  common::TomlReader controller = root.get_table("controller");
+  arguments.client.endpoints = controller.get_array<std::string>("endpoints");
+  arguments.client.credentials_directory = controller.get_path("certificate_file").parent_path();
+  return arguments;
 }
 
 /// With --interval and a controller, it returns only once overlayd has the traffic.
@@ -201,7 +214,9 @@ void run_adoption_command(const Arguments& arguments, decltype(take_over_host) c
   options.set_managed = [&](bool is_managed) { set_host_managed(arguments, is_managed); };
   const std::optional<OwnerChangeResult> result = command(view, options);
   const auto [hold_duration, packet_count] = result.value_or(OwnerChangeResult{});
-  if (arguments.is_json) {
+  if (options.is_dry_run && !arguments.is_json) {
+    print_output(fmt::format("{} can be adopted\n", arguments.host_name));
+  } else if (arguments.is_json) {
     const nlohmann::json output{{"is_changed", result.has_value()},
                                 {"hold_us", hold_duration.count()},
                                 {"held_packets", packet_count}};
@@ -242,11 +257,27 @@ void run_import(const Arguments& arguments) {
   print_output(text);
 }
 
-void run_agent(const Arguments& arguments) {
+void run_join(const Arguments& arguments) {
+  join_fleet({.token = arguments.token,
+              .host = parse_import_options(arguments),
+              .rack = arguments.rack,
+              .config_file = std::filesystem::absolute(arguments.adoption.paths.config_file),
+              .starts_services = !arguments.skips_services});
+}
+
+void run_agent(const Arguments& given_arguments) {
+  const Arguments arguments =
+      given_arguments.host_name.empty() ? add_daemon_config(given_arguments) : given_arguments;
   constexpr double kDefaultIntervalSeconds = 5;
   Agent agent(arguments.host_name, make_controller_config(arguments.client),
               {.is_forced = arguments.adoption.is_forced, .waits_for_lock = false},
               schema::AGENT_MODE_CONTINUOUS, arguments.ports);
+  const DaemonPaths& paths = arguments.adoption.paths;
+  agent.accept_commands({"--host", arguments.host_name, "--controller",
+                         fmt::to_string(fmt::join(arguments.client.endpoints, ",")),
+                         "--credentials", arguments.client.credentials_directory,
+                         "--runtime-directory", paths.runtime_directory, "--config",
+                         paths.config_file});
   // libvirt is ordered after the agent, and must not wait for a controller.
   sd_notify(0, "READY=1");
   agent.run_continuously(to_duration(arguments.interval_seconds.value_or(kDefaultIntervalSeconds)),

@@ -17,6 +17,9 @@ struct Arguments {
   /// --merge of import, and --inventory of sync.
   std::string inventory_path;
   std::string address;
+  std::string token;
+  std::string rack;
+  bool skips_services = false;
   /// Each is INTERFACE=MAC.
   std::vector<std::string> mac_assignments;
   std::vector<std::string> ignored_macs;
@@ -30,6 +33,7 @@ struct Arguments {
 };
 
 void run_import(const Arguments& arguments);
+void run_join(const Arguments& arguments);
 void run_agent(const Arguments& arguments);
 void run_sync(const Arguments& arguments);
 void run_wait_for_ports(const Arguments& arguments);

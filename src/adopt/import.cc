@@ -149,6 +149,18 @@ void import_vxlan_port(const schema::InventorySpec& inventory, schema::Host& hos
 
 }  // namespace
 
+schema::Host describe_host(const ImportOptions& options, std::span<const Link> links,
+                           std::span<const VxlanNetwork> networks) {
+  const uint32_t address = select_address(options, links, networks);
+  const uint32_t mtu = get_address_holder(links, address).mtu;
+  schema::Host host;
+  host.set_name(options.host_name);
+  host.set_address(address);
+  host.set_unmanaged(true);
+  host.set_underlay_mtu(mtu <= inventory::kMaxMtu ? mtu : 0);
+  return host;
+}
+
 void import_host(const ImportOptions& options, std::span<const Link> links,
                  std::span<const VxlanNetwork> networks, schema::InventorySpec& inventory) {
   for (const auto& given : options.mac_by_interface) {
@@ -156,19 +168,15 @@ void import_host(const ImportOptions& options, std::span<const Link> links,
       throw InputError(fmt::format("--mac {}: no such device", given.first));
     }
   }
-  const uint32_t address = select_address(options, links, networks);
-  const uint32_t mtu = get_address_holder(links, address).mtu;
+  const schema::Host machine = describe_host(options, links, networks);
   schema::Host& host = find_or_add_entry(
       *inventory.mutable_hosts(), [&](auto& entry) { return entry.name() == options.host_name; });
   if (host.name().empty()) {
-    host.set_name(options.host_name);
-    host.set_address(address);
-    host.set_unmanaged(true);
-    host.set_underlay_mtu(mtu <= inventory::kMaxMtu ? mtu : 0);
-  } else if (host.address() != address) {
+    host = machine;
+  } else if (host.address() != machine.address()) {
     throw InputError(fmt::format("host {} has the address {} in the inventory, but this is {}",
                                  host.name(), common::format_ipv4(host.address()),
-                                 common::format_ipv4(address)));
+                                 common::format_ipv4(machine.address())));
   }
   if (!networks.empty()) {
     import_vxlan_port(inventory, host);

@@ -19,6 +19,10 @@ struct ImportOptions {
   std::filesystem::path libvirt_directory;
 };
 
+/// The entry of this machine as an unmanaged host. Throws common::InputError without an address.
+schema::Host describe_host(const ImportOptions& options, std::span<const Link> links,
+                           std::span<const VxlanNetwork> networks);
+
 /// Adds the host, its networks and its VMs to `inventory`. An entry that exists keeps its name and
 /// what the kernel does not know, such as tags. Leaves out, with a warning, a guest that has not
 /// shown its address. Throws common::InputError if a value is ambiguous.

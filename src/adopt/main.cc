@@ -24,6 +24,7 @@ class CommandLine {
                  "Print the result of take-over, hand-back or status as JSON");
     add_import_options(
         add_command("import", "Print this host's networks and VMs as an inventory", run_import));
+    add_join_options(add_command("join", "Join a fleet, and start this host's services", run_join));
     add_agent_options(add_command(
         "agent", "Report this host's ports, and keep the kernel's entries current", run_agent));
     add_sync_options(add_command("sync", "Keep the kernel's forwarding entries current", run_sync));
@@ -32,6 +33,8 @@ class CommandLine {
     take_over.add_flag_callback(
         "--clsact", [this] { arguments_.adoption.record.hook_type = bridge::HookType::kClsact; },
         "For Linux before 6.6. Adding the clsact qdisc to a device drops some of its packets");
+    take_over.add_flag("--dry-run", arguments_.adoption.is_dry_run,
+                       "Only check whether the host can be adopted");
     take_over.add_option("--ignore-mac", arguments_.ignored_macs,
                          "An address outside the inventory that needs no connectivity");
     app.add_subcommand("status", "Print who forwards, and the devices that have the classifier")
@@ -75,8 +78,7 @@ class CommandLine {
   }
 
   void add_import_options(CLI::App& command) {
-    command.add_option("--address", arguments_.address,
-                       "Underlay IPv4 address (default: that of the VXLAN devices)");
+    add_address_option(command);
     command.add_option("--mac", arguments_.mac_assignments,
                        "INTERFACE=MAC of a guest that the bridge has no entry for");
     command.add_option("--merge", arguments_.inventory_path, "An inventory file to extend");
@@ -107,7 +109,29 @@ class CommandLine {
         ->capture_default_str();
   }
 
+  void add_join_options(CLI::App& command) {
+    command.add_option("token", arguments_.token, "From `overlayctl host token`, or - to read it")
+        ->required();
+    command.get_option("--host")->required(false)->description(
+        "This host's name in the inventory (default: the machine's)");
+    add_address_option(command);
+    command.add_option("--rack", arguments_.rack, "Groups hosts for waves and diagnosis");
+    command
+        .add_option("--config", arguments_.adoption.paths.config_file,
+                    "overlayd's configuration, which is created with the directory host beside it")
+        ->capture_default_str();
+    command.add_flag("--no-start", arguments_.skips_services, "Only write those files");
+  }
+
+  void add_address_option(CLI::App& command) {
+    command.add_option("--address", arguments_.address,
+                       "Underlay IPv4 address (default: that of the VXLAN devices)");
+  }
+
   void add_agent_options(CLI::App& command) {
+    command.get_option("--host")->required(false)->description(
+        "This host's name (default: take it, the controllers and the credentials from --config)");
+    add_daemon_path_options(command);
     add_port_options(command);
     add_entry_options(command, "Check the entries and the ports after this many seconds (5)");
   }

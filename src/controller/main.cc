@@ -9,6 +9,7 @@
 #include "common/address.h"
 #include "common/credentials.h"
 #include "common/program.h"
+#include "controller/adoption/fleet_service.h"
 #include "controller/http_server.h"
 #include "controller/identity.h"
 #include "controller/operator_service.h"
@@ -41,11 +42,12 @@ std::shared_ptr<grpc::ChannelCredentials> load_etcd_credentials(const Options& o
 
 std::unique_ptr<grpc::Server> start_server(
     const std::string& endpoint, const std::shared_ptr<grpc::ServerCredentials>& credentials,
-    HostService& host_service, OperatorService& operator_service) {
+    std::initializer_list<grpc::Service*> services) {
   grpc::ServerBuilder builder;
   builder.AddListeningPort(endpoint, credentials);
-  builder.RegisterService(&host_service);
-  builder.RegisterService(&operator_service);
+  for (grpc::Service* service : services) {
+    builder.RegisterService(service);
+  }
   builder.SetMaxReceiveMessageSize(kMaxRequestSize);
   // The default of 2 would end and start a thread for nearly every concurrent operator call.
   builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 64);
@@ -104,6 +106,7 @@ int run_controller(const Options& options) {
   }
   HostService host_service(replica);
   OperatorService operator_service(replica);
+  FleetService fleet_service(replica, directory);
   std::unique_ptr<grpc::Server> server;
 
   std::exception_ptr failure;
@@ -111,8 +114,8 @@ int run_controller(const Options& options) {
     try {
       replica.run(stop_token, [&] {
         // Until now connections are refused, which sends clients to another replica at once.
-        server = start_server(options.listen_endpoint, server_credentials, host_service,
-                              operator_service);
+        server = start_server(options.listen_endpoint, server_credentials,
+                              {&host_service, &operator_service, &fleet_service});
         spdlog::info("serving on {}", options.listen_endpoint);
         sd_notify(0, "READY=1");
       });

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "controller/adoption/host_access.h"
 #include "controller/authentication.h"
+#include "controller/call_status.h"
 #include "controller/identity.h"
 #include "controller/membership/supported_releases.h"
 #include "controller/memory_budget.h"
@@ -38,19 +40,16 @@ grpc::Status serve_call(const grpc::ServerContext& context,
   if (!name) {
     return {grpc::PERMISSION_DENIED, "the operator API needs an operator's certificate"};
   }
-  try {
-    handle(*name);
-    return grpc::Status::OK;
-  } catch (const RequestError& error) {
-    // Indexed by RequestError::Kind.
-    constexpr std::array kCodes = {grpc::INVALID_ARGUMENT, grpc::FAILED_PRECONDITION,
-                                   grpc::ABORTED};
-    return {kCodes[error.get_kind()], error.what(), error.get_entry()};
-  } catch (const store::StoreUnavailable& error) {
-    return {grpc::UNAVAILABLE, error.what()};
-  } catch (const std::exception& error) {
-    return {grpc::INTERNAL, error.what()};
-  }
+  return run_call([&] { handle(*name); });
+}
+
+/// See host_access.h.
+std::optional<std::string> find_host_client(const Replica& replica,
+                                            const grpc::ServerContext& context) {
+  return find_client_name(context, kHostUriPrefix)
+             ? replica.read_state(
+                   [&](const FleetState& state) { return find_reporting_host(context, state); })
+             : std::nullopt;
 }
 
 Clock::time_point get_change_deadline(const grpc::ServerContext& context) {
@@ -180,6 +179,15 @@ void add_stage_warnings(const Replica& replica, api::ChangeResponse& response) {
 grpc::Status OperatorService::MakeChange(grpc::ServerContext* context,
                                          const api::ChangeRequest* request,
                                          api::ChangeResponse* response) {
+  if (const std::optional<std::string> host_name = find_host_client(replica_, *context)) {
+    return run_call([&] {
+      replica_.synchronize();
+      replica_.read_state(
+          [&](const FleetState& state) { check_host_request(state, *host_name, *request); });
+      *response =
+          replica_.make_change(*request, "host " + *host_name, get_change_deadline(*context));
+    });
+  }
   return serve_call(*context, [&](const std::string& operator_name) {
     check_client_release(*context, *request);
     // Every client sends one, to test this controller's release.
@@ -219,7 +227,7 @@ grpc::Status OperatorService::CheckCapacity(grpc::ServerContext* context,
 
 grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::WaitRequest* request,
                                    api::WaitResponse* response) {
-  return serve_call(*context, [&](const std::string&) {
+  const auto wait = [&](const std::string&) {
     const Clock::time_point deadline =
         Clock::now() + std::min(std::chrono::milliseconds(request->timeout_ms()), kMaxWaitTime);
     if (!wait_for_tables(replica_, *request, deadline)) {
@@ -257,11 +265,19 @@ grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::Wait
       }
       std::this_thread::sleep_for(tests_formats ? kTelemetryPollInterval : kWaitPollInterval);
     }
-  });
+  };
+  return find_host_client(replica_, *context) ? run_call([&] { wait({}); })
+                                              : serve_call(*context, wait);
 }
 
 grpc::Status OperatorService::GetStatus(grpc::ServerContext* context, const api::StatusRequest*,
                                         api::FleetStatus* response) {
+  if (find_host_client(replica_, *context)) {
+    *response = replica_.read_state([&](const FleetState& state) {
+      return make_host_status(state, *replica_.get_directory().get_presence());
+    });
+    return grpc::Status::OK;
+  }
   return serve_call(*context, [&](const std::string&) {
     std::string error = replica_.get_store_error();
     try {
@@ -282,6 +298,14 @@ grpc::Status OperatorService::GetStatus(grpc::ServerContext* context, const api:
 grpc::Status OperatorService::GetInventory(grpc::ServerContext* context,
                                            const api::InventoryRequest* request,
                                            schema::InventorySpec* response) {
+  if (const std::optional<std::string> host_name = find_host_client(replica_, *context);
+      host_name == request->held_inventory().host_name()) {
+    return run_call([&] {
+      replica_.synchronize();
+      *response = replica_.read_state(
+          [&](const FleetState& state) { return make_host_spec(state, *host_name); });
+    });
+  }
   return serve_call(*context, [&](const std::string& operator_name) {
     // Any host may hold a change that a restored store lacks.
     wait_for_rejoins(replica_, [&](const FleetState& state) {

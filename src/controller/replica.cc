@@ -462,6 +462,11 @@ bool Replica::run_periodic_work(Clock::time_point now) {
   health_.update_health(state_, directory_, now);
   publish_heartbeat(now);
   sessions_.close_silent_streams(state_);
+  // The rollout of an unconfirmed store may be that of a backup.
+  if (state_.lost_revision == 0 &&
+      (!stage_limits_ || stage_limits_->get_fleet_stage() >= state_.plan.options().target())) {
+    take_over_sender_.send_commands(state_, sessions_, now);
+  }
   sessions_.publish_telemetry(ephemeral_store_);
   if (!maintenance_.valid() || maintenance_.wait_for(0s) == std::future_status::ready) {
     start_maintenance(now);

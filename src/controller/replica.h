@@ -8,6 +8,7 @@
 #include <atomic>
 #include <future>
 
+#include "controller/adoption/wave_adoption.h"
 #include "controller/command_broker.h"
 #include "controller/discovery/port_driver.h"
 #include "controller/edit_batch.h"
@@ -166,6 +167,7 @@ class Replica : public HostStreamListener {
   InventoryDriver inventory_driver_;
   PortDriver port_driver_;
   WaveDriver wave_driver_;
+  TakeOverSender take_over_sender_;
   std::future<void> maintenance_;
 
   HostDirectory directory_;

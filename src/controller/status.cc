@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/address.h"
+#include "controller/adoption/wave_adoption.h"
 #include "controller/membership/supported_releases.h"
 #include "controller/migration/move_admission.h"
 #include "controller/migration/relay_driver.h"
@@ -54,7 +55,7 @@ api::Blocker explain_blocker(const FleetState& state, const Presence& presence,
 
 std::vector<api::Blocker> find_rollout_blockers(const FleetState& state, const Presence& presence,
                                                 const schema::PathCheck& path_check) {
-  std::vector<api::Blocker> blockers;
+  std::vector<api::Blocker> blockers = find_adoption_blockers(state, presence);
   for (const protocol::Blocker& blocker : state.rollout.find_blockers()) {
     blockers.push_back(explain_blocker(state, presence, blocker));
   }

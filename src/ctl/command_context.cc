@@ -117,6 +117,7 @@ void CommandContext::make_change(api::ChangeRequest request) {
   }
   request.set_is_dry_run(change_options_.is_dry_run);
   request.set_accepts_mtu_reduction(change_options_.accepts_mtu_reduction);
+  change_options_.waits |= finish_change != nullptr;
   const api::ChangeResponse response = get_client().make_change(request, change_options_.waits);
   print_result(response, format_change(response));
   if (!change_options_.waits || change_options_.is_dry_run) {
@@ -130,6 +131,9 @@ void CommandContext::make_change(api::ChangeRequest request) {
     } catch (const CallError& error) {
       throw WaitError(fmt::format("the change was accepted, but then {}", error.what()));
     }
+  }
+  if (finish_change) {
+    finish_change();
   }
 }
 

@@ -36,11 +36,14 @@ class CommandContext {
 
   /// Connects on first use.
   OperatorClient& get_client();
+  const ClientOptions& get_client_options() const { return client_options_; }
   const ChangeOptions& get_change_options() const { return change_options_; }
   bool is_json() const { return is_json_; }
   /// Prints `message` as JSON or else `text`, and flushes.
   void print_result(const google::protobuf::Message& message, const std::string& text) const;
 
+  /// If set, a change waits until it is in effect, and then calls this.
+  std::function<void()> finish_change;
   /// Returns the input location of an inventory entry that the controller rejected.
   std::function<std::string(const std::string& entry)> locate_entry;
 

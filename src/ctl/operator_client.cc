@@ -86,7 +86,9 @@ void OperatorClient::reset_deadline() {
                                  std::chrono::duration<double>(options_.timeout_seconds));
 }
 
-void OperatorClient::connect() {
+std::shared_ptr<grpc::Channel> create_channel(
+    const std::string& endpoint, const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+    bool has_short_dns_timeout) {
   grpc::ChannelArguments arguments;
   arguments.SetSslTargetNameOverride(std::string(controller::kServerName));
   arguments.SetString(GRPC_ARG_SECONDARY_USER_AGENT_STRING, "overlay/" OVERLAY_VERSION);
@@ -100,12 +102,23 @@ void OperatorClient::connect() {
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   // Despite its name, this is the timeout of a connection attempt.
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, kConnectTimeout / 1ms);
-  // The resolver returns an IPv4 address from /etc/hosts only once DNS has answered or timed out.
-  // Every second round sets no timeout, for a DNS server that is only slow.
-  if (connection_count_++ / options_.endpoints.size() % 2 == 0) {
+  if (has_short_dns_timeout) {
     arguments.SetInt(GRPC_ARG_DNS_ARES_QUERY_TIMEOUT_MS, kShortDnsTimeout / 1ms);
   }
-  channel_ = grpc::CreateCustomChannel(options_.endpoints[replica_index_], credentials_, arguments);
+  return grpc::CreateCustomChannel(endpoint, credentials, arguments);
+}
+
+bool is_replica_failure(const grpc::Status& status) {
+  const grpc::StatusCode code = status.error_code();
+  return code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED || code == grpc::CANCELLED ||
+         code == grpc::UNKNOWN;
+}
+
+void OperatorClient::connect() {
+  // The resolver returns an IPv4 address from /etc/hosts only once DNS has answered or timed out.
+  // Every second round sets no timeout, for a DNS server that is only slow.
+  channel_ = create_channel(options_.endpoints[replica_index_], credentials_,
+                            connection_count_++ / options_.endpoints.size() % 2 == 0);
 }
 
 // Release 0.4.0 does not announce its version, but was the first to know this request. Any other
@@ -155,8 +168,7 @@ Response OperatorClient::call(grpc::Status (Stub::*method)(grpc::ClientContext*,
       return response;
     }
     const grpc::StatusCode code = status.error_code();
-    if (code != grpc::UNAVAILABLE && code != grpc::DEADLINE_EXCEEDED && code != grpc::CANCELLED &&
-        code != grpc::UNKNOWN) {
+    if (!is_replica_failure(status)) {
       throw CallError(status);
     }
     // A replica that fails in the middle of its probes leaves the others their time.

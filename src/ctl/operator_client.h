@@ -27,6 +27,13 @@ void add_client_options(CLI::App& app, ClientOptions& options);
 common::TlsFiles find_tls_files(const ClientOptions& options);
 void validate_endpoints(const ClientOptions& options);
 
+/// `has_short_dns_timeout`: see OperatorClient::connect().
+std::shared_ptr<grpc::Channel> create_channel(
+    const std::string& endpoint, const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+    bool has_short_dns_timeout);
+/// True if another replica may answer the call.
+bool is_replica_failure(const grpc::Status& status);
+
 /// A call that failed. The status codes are described in operator_api.proto.
 class CallError : public std::runtime_error {
  public:

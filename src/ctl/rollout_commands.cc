@@ -2,7 +2,7 @@
 #include <absl/time/time.h>
 
 #include "common/toml_reader.h"
-#include "ctl/command_context.h"
+#include "ctl/fleet_commands.h"
 #include "ctl/text_output.h"
 #include "inventory/request_error.h"
 
@@ -26,6 +26,9 @@ struct Arguments {
   uint32_t lane_count = 0;
   bool skips_preflight = false;
   bool is_forced = false;
+  bool skips_adoption = false;
+  std::vector<std::string> take_over_options;
+  bool hands_back = false;
 };
 using SharedArguments = std::shared_ptr<Arguments>;
 
@@ -50,6 +53,9 @@ schema::WaveOptions make_wave_options(const Arguments& arguments) {
   options.mutable_gates()->set_max_too_big_rate(kDefaultMaxTooBigRate);
   options.mutable_gates()->MergeFrom(arguments.gates);
   options.set_is_rollback_automatic(arguments.failure_action == "rollback");
+  options.set_adopts_hosts(!arguments.skips_adoption);
+  options.mutable_take_over_options()->Assign(arguments.take_over_options.begin(),
+                                              arguments.take_over_options.end());
   return options;
 }
 
@@ -58,7 +64,11 @@ api::PreflightReport run_preflight(CommandContext& context, const Arguments& arg
   *request.mutable_options() = make_wave_options(arguments);
   request.set_max_peer_count(arguments.max_peer_count);
   request.set_lane_count(arguments.lane_count);
-  return context.get_client().run_preflight(request);
+  api::PreflightReport report = context.get_client().run_preflight(request);
+  if (report.adopted_host_count() != 0) {
+    add_adoption_obstacles(context, arguments.take_over_options, report);
+  }
+  return report;
 }
 
 void require_preflight(CommandContext& context, const Arguments& arguments) {
@@ -95,6 +105,11 @@ void add_plan_options(CLI::App& command, const SharedArguments& arguments) {
   command.add_option("--lanes", arguments->lane_count, "Lanes to probe for each pair; 0: all")
       ->check(CLI::Range(0, 16))
       ->capture_default_str();
+  auto* no_adoption = command.add_flag("--no-adoption", arguments->skips_adoption,
+                                       "Leave the hosts that report their ports unmanaged");
+  add_list_option(command, "--take-over-option", arguments->take_over_options,
+                  "An option for `overlay-adopt take-over`, as in --take-over-option=--force")
+      ->excludes(no_adoption);
 }
 
 void add_gate_options(CLI::App& command, const SharedArguments& arguments) {
@@ -138,7 +153,14 @@ void add_stage_commands(CLI::App& app, CommandContext& context, const SharedArgu
 
   CLI::App& rollback = context.add_change_command(
       app, "rollback", "Lower every target above a stage",
-      [arguments](api::ChangeRequest& request) {
+      [&context, arguments](api::ChangeRequest& request) {
+        if (arguments->hands_back) {
+          if (arguments->stage.value_or(schema::STAGE_LEGACY) != schema::STAGE_LEGACY) {
+            throw common::InputError("--hand-back needs the stage legacy");
+          }
+          arguments->stage = schema::STAGE_LEGACY;
+          context.finish_change = [&context] { hand_back_hosts(context); };
+        }
         api::ChangeRequest::RollBack& command = *request.mutable_roll_back();
         command.set_is_forced(arguments->is_forced);
         if (arguments->stage) {
@@ -146,6 +168,9 @@ void add_stage_commands(CLI::App& app, CommandContext& context, const SharedArgu
         }
       });
   add_stage_option(rollback, "stage", set_stage, "Default: one below the highest target");
+  rollback.add_flag("--hand-back", arguments->hands_back,
+                    "Return to legacy, and then give the traffic of the hosts that report their "
+                    "ports to their kernels");
   rollback.add_flag("--force", arguments->is_forced,
                     "Also cut off the pairs on which the old format is blocked");
 

@@ -237,6 +237,12 @@ std::string format_preflight(const api::PreflightReport& report) {
                          : format_table(waves);
   text += fmt::format("\nProbed {} of the {} ordered host pairs that share a network.\n",
                       report.probed_pair_count(), report.pair_count());
+  if (report.adopted_host_count() != 0) {
+    text += fmt::format("The waves adopt {} hosts.\n", report.adopted_host_count());
+  }
+  for (const api::Blocker& host : report.unadoptable_hosts()) {
+    text += fmt::format("\nHost {} cannot be adopted: {}\n", host.host(), host.detail());
+  }
   text += format_blockers("Hosts that did not probe", report.unprobed_hosts());
   text += format_section("Unmanaged hosts, whose paths are not probed", report.unmanaged_hosts(),
                          report.unmanaged_hosts_size(), std::identity());

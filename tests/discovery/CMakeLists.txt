@@ -2,6 +2,7 @@ include(../harness/fleet_tests.cmake)
 add_fleet_tests(discovery test_ports.py)
 add_fleet_tests(discovery test_authority.py test_vm_of_a_lost_host_starts_elsewhere)
 add_fleet_tests(discovery test_moves.py)
+add_fleet_tests(discovery test_rollout.py)
 add_fleet_tests(discovery test_libvirt.py test_libvirt_migrates_a_domain_without_the_hook)
 
 # It downloads a kernel, and the harness's namespace has no network.

@@ -139,8 +139,8 @@ void HostStream::OnReadDone(bool is_ok) {
     listener_.on_table_query(hello_.host_name(), incoming_.table_query());
   } else if (incoming_.has_port_report() && hello_.agent_mode() == schema::AGENT_MODE_CONTINUOUS) {
     listener_.on_port_report(self_, std::move(*incoming_.mutable_port_report()));
-  } else if (incoming_.has_result() && !is_agent(hello_)) {
-    listener_.on_command_result(hello_.host_name(), std::move(*incoming_.mutable_result()));
+  } else if (incoming_.has_result()) {
+    listener_.on_command_result(get_session_key(hello_), std::move(*incoming_.mutable_result()));
   }
 
   std::unique_lock lock(mutex_);

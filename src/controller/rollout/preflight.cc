@@ -1,5 +1,6 @@
 #include "controller/rollout/preflight.h"
 
+#include "controller/adoption/wave_adoption.h"
 #include "controller/rollout/peer_sampler.h"
 #include "controller/transport/mtu_check.h"
 #include "controller/transport/path_evidence.h"
@@ -35,12 +36,15 @@ struct Participants {
 using Probes = std::map<std::string, std::map<uint32_t, schema::ProbeSummary>>;
 
 Participants select_participants(const FleetState& state, const Presence& presence,
-                                 schema::Stage target, api::PreflightReport& report) {
+                                 const schema::WaveOptions& options, api::PreflightReport& report) {
   Participants participants;
+  const std::vector<std::string> hosts_to_adopt = list_hosts_to_adopt(state, options);
+  report.set_adopted_host_count(hosts_to_adopt.size());
   for (const auto& [name, entry] : state.inventory.get_hosts()) {
     const protocol::HostRollout& host = state.rollout.hosts.at(name);
     if (host.is_managed ? host.lacks_format(wire::kNewFormat)
-                        : target > schema::STAGE_SWITCHED && !host.is_exempt) {
+                        : options.target() > schema::STAGE_SWITCHED && !host.is_exempt &&
+                              !std::ranges::binary_search(hosts_to_adopt, name)) {
       report.add_hosts_without_geneve(name);
     } else if (!host.is_managed) {
       report.add_unmanaged_hosts(name);
@@ -232,11 +236,12 @@ api::PreflightReport run_preflight(Replica& replica, const api::PreflightRequest
       planned.set_host_count(wave.hosts().empty() ? fleet_count : wave.hosts_size());
       remaining_count -= wave.hosts_size();
     }
-    if (is_every_target_at_least(state.rollout, request.options().target())) {
+    if (is_every_target_at_least(state.rollout, request.options().target()) &&
+        list_hosts_to_adopt(state, request.options()).empty()) {
       report.clear_waves();
     }
     participants = select_participants(state, *replica.get_directory().get_presence(),
-                                       request.options().target(), report);
+                                       request.options(), report);
     return plan_probes(state, participants, request.max_peer_count(), report);
   });
   Probes probes;

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include "controller/adoption/wave_adoption.h"
 #include "inventory/edit.h"
 #include "inventory/request_error.h"
 
@@ -62,7 +63,8 @@ bool is_wave_confirmed(const protocol::Rollout& rollout, const schema::Wave& wav
   });
 }
 
-void validate_options(const FleetState& state, const schema::WaveOptions& options) {
+void validate_options(const FleetState& state, const schema::WaveOptions& options,
+                      const std::vector<std::string>& hosts_to_adopt) {
   if (!schema::Stage_IsValid(options.target()) || options.target() == schema::STAGE_LEGACY) {
     throw RequestError(RequestError::kInvalid, "a rollout's target must be a stage above legacy");
   }
@@ -73,7 +75,8 @@ void validate_options(const FleetState& state, const schema::WaveOptions& option
     }
   }
   for (const std::string& name : options.canary_hosts()) {
-    if (inventory::get_host(state.inventory, name).host.unmanaged()) {
+    if (inventory::get_host(state.inventory, name).host.unmanaged() &&
+        !std::ranges::binary_search(hosts_to_adopt, name)) {
       throw RequestError(RequestError::kRefused,
                          fmt::format("the canary host '{}' is unmanaged", name));
     }
@@ -83,12 +86,14 @@ void validate_options(const FleetState& state, const schema::WaveOptions& option
 }  // namespace
 
 std::vector<schema::Wave> plan_waves(const FleetState& state, const schema::WaveOptions& options) {
-  validate_options(state, options);
+  const std::vector<std::string> hosts_to_adopt = list_hosts_to_adopt(state, options);
+  validate_options(state, options, hosts_to_adopt);
   const schema::Stage first_stage = std::min(options.target(), schema::STAGE_SWITCHED);
   // The hosts that no wave lists yet, ordered by rack and name.
   std::set<std::pair<std::string, std::string>> remaining;
   for (const auto& [name, entry] : state.inventory.get_hosts()) {
-    if (!entry.host.unmanaged() && state.rollout.hosts.at(name).target < first_stage) {
+    if (entry.host.unmanaged() ? std::ranges::binary_search(hosts_to_adopt, name)
+                               : state.rollout.hosts.at(name).target < first_stage) {
       remaining.emplace(entry.host.rack(), name);
     }
   }
@@ -190,6 +195,9 @@ void start_waves(Decision& decision, const schema::WaveOptions& options, double 
   plan.set_state(WavePlan::STATE_RUNNING);
   *plan.mutable_options() = options;
   plan.mutable_waves()->Add(waves.begin(), waves.end());
+  for (std::string& name : list_hosts_to_adopt(decision.state, options)) {
+    plan.add_unadopted_hosts(std::move(name));
+  }
   plan.set_baseline_too_big_rate(too_big_rate);
   plan.set_period(decision.plan->period());
   plan.set_initial_fleet_target(decision.rollout->fleet_target);
@@ -272,7 +280,9 @@ void WaveDriver::decide(Decision& decision, const HealthMonitor& health,
     const auto react = plan.options().is_rollback_automatic() ? abort_waves : pause_waves;
     return react(decision, "a health gate failed: " + *failure);
   }
-  if (!is_wave_confirmed(*decision.rollout, plan.waves(static_cast<int>(plan.wave_index())))) {
+  remove_adopted_hosts(decision.state, plan);
+  if (!list_due_hosts(plan).empty() ||
+      !is_wave_confirmed(*decision.rollout, plan.waves(static_cast<int>(plan.wave_index())))) {
     return reset_timer();
   }
   if (const std::pair progress(plan.period(), plan.baked_ms()); timed_progress_ != progress) {

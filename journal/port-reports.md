@@ -1,0 +1,60 @@
+# Hosts report their ports
+
+## The problem
+
+Every VM needed `vm add` before it started and `vm move` before it migrated, and no cloud makes those calls. A new VM on an
+adopted host got no DHCP answer, and a migration without a call cut the guest off. `import --merge` was a serial snapshot of a changing fleet.
+
+## Who reports, and what
+
+| Option | Verdict |
+|---|---|
+| `overlayd` on adopted hosts, and the agent on the others | Not built. Two copies of the rules for a port's identity |
+| Events: "port added", "port removed" | Not built. A lost stream or a change of replica needs a second mechanism that compares everything |
+| The host's whole list of ports | Not built. A network node has 300 |
+| **The agent on both, with the difference between its ports and its tables** | Chosen. It is empty when nothing happens, it is complete after any failure, and a replica keeps nothing that outlives a stream |
+
+The controller drops a reported port that calls for no change, and the agent repeats its report after each change of its tables. Keeping such
+ports instead had a race: "the port is absent", sent while a move was armed, would remove the VM just after its arrival.
+
+## A second port
+
+Two requirements conflict. A second port must begin a move, and a host must not be able to take a VM that runs elsewhere. But once a move
+is armed, the new host decides when the guest has arrived, with no controller.
+
+| Option | Verdict |
+|---|---|
+| Arm at the second port, and undo the move if the old guest still sends | Not built. Any host could take any VM for seconds, and an idle one for good |
+| Wait until the old port has gone | Built, as the rule for hypervisors without libvirt. The guest is cut off from its arrival until the old QEMU exits |
+| Look for QEMU's migration thread on the old host | Not built. It starts after the destination's hook has returned, so the hook could not wait for the move. It would serve Proxmox |
+| **The old host reports that libvirt is migrating the domain** | Chosen. libvirt writes that into the domain's status file before it contacts the destination |
+
+The consent is a field of the VM's entry, because the two hosts may use different replicas. The status file also has the address of an idle guest and the
+domain's metadata. libvirt's API has them too, but must not be called while a hook runs.
+
+ICMP echoes lost in `virsh migrate --live`, at 200 a second, from a client on an adopted host (`tests/discovery/measure_migrations.py`, libvirt 9.0, QEMU
+without KVM, on a loaded machine):
+
+| | Kernel VXLAN alone | Without the hook | With the hook |
+|---|---|---|---|
+| Adopted to adopted | | 1, 1, 1 | 1, 1, 1 |
+| Adopted to unmanaged | | 11, 12, 11 | 4, 4, 6 |
+| Unmanaged to adopted | | 5, 9, 5 | 3, 2, 4 |
+| Any | 3 to 55, median 12, in 9 runs | | |
+
+The one echo is the frame that QEMU reads after it has stopped the guest. The other rows follow the guest's downtime, which varies with the load.
+
+## Wrong guesses
+
+- `network add shop --vni 7` first renamed a reported `vni-7`. That cut off its VMs for good: hosts take a new name for a reuse of the VNI, and drop the
+  network's entries. A network now keeps its name.
+- The hook's operation `start` is too early, because the status file does not exist yet. `started` still precedes the first transfer of a migration.
+- A reported VM that an operator had tagged would have lost its tags at its next restart. Any such edit now declares the VM.
+
+## Joining, and adoption in waves
+
+| Question | Options | Chosen |
+|---|---|---|
+| What a token is | A secret on a port without client certificates; a short-lived client certificate | The certificate. It is 1,400 characters long, but every connection stays mutual TLS, and no replica stores tokens |
+| Who signs a host's key | The operator's machine, which would have to be online; a second authority, which the existing `pathlen:0` forbids below the first; the controllers | The controllers, if the operator gives them `ca.key` |
+| Who runs `take-over` | New messages on the agent's stream; the same command with the host's certificate | The command. The operator API admits its four calls for that host, while an operator's request is pending |
