@@ -1,8 +1,13 @@
+overlay_embed_bpf(verifier_test)
+overlay_add_test(verifier_test SOURCES verifier_test.cc LIBRARIES overlay_adopt)
+set_tests_properties(verifier_test PROPERTIES LABELS system)
+
 include(../harness/fleet_tests.cmake)
 add_fleet_tests(fast_path test_cutover.py)
 add_fleet_tests(fast_path test_path_selection.py)
 add_fleet_tests(fast_path test_debian_kernels.py test_cutover_on_linux_6_1
-  test_cutover_on_linux_6_12 test_devices_of_linux_6_1 test_devices_of_linux_6_12)
+  test_cutover_on_linux_6_12 test_devices_of_linux_6_1 test_devices_of_linux_6_12
+  test_verifier_of_linux_6_1 test_verifier_of_linux_6_12)
 
 add_fleet_tests(fast_path test_upgrade.py test_handover_from_the_previous_release)
 set(upgrade_test fast_path_handover_from_the_previous_release)

@@ -55,6 +55,13 @@ def test_geneve_device_and_tshark_decode_the_packets(fleet):
     assert_clean(*streams)
 
 
+def serialize_reception(namespace, device, cpu):
+    """A veth pair queues each packet on the sending CPU, so unlike a wire it can reorder them."""
+    namespace.run_command(
+        "ip", "netns", "exec", namespace.name, "sh", "-ec",
+        f"echo {1 << cpu} | tee /sys/class/net/{device}/queues/rx-*/rps_cpus")
+
+
 class BondedUnderlay(SwitchedUnderlay):
     """Each host has its address on a VLAN of a bond, whose NIC has four queues and XPS."""
 
@@ -65,6 +72,7 @@ class BondedUnderlay(SwitchedUnderlay):
             ip link add {name} mtu {self.mtu} {queues} up type veth \
                 peer eth0 mtu {self.mtu} {queues} netns {host.name}
             ip link add {name}.7 link {name} up master switch type vlan id 7""")
+        serialize_reception(self, name, 0)
         host.run_shell(f"""
             ip link add bond0 mtu {self.mtu} up type bond mode active-backup
             ip link set eth0 master bond0
@@ -78,6 +86,7 @@ class BondedUnderlay(SwitchedUnderlay):
 def test_both_paths_leave_through_one_queue(fleet):
     first, second = (LinuxGuest(host) for host in fleet.create_hosts(2, underlay=BondedUnderlay))
     fleet.apply_inventory()
+    serialize_reception(first.host, first.port, 1)
     stream = DatagramStream(first, second, 200, frame_size=1400)
     host = first.host
     adopt_host(host)

@@ -3,14 +3,24 @@
 from pathlib import Path
 
 from harness.debian_kernel import run_on_debian_kernel
+from harness.namespace import BIN_DIRECTORY
 
 DIRECTORY = Path(__file__).resolve().parent
+VERIFIER_TEST = BIN_DIRECTORY.parent / "tests/bin/verifier_test"
 MODULES = ("geneve", "bonding", "8021q", "act_skbedit", "sch_fq_codel", "xfrm_user")
 
 
 def run_tests(version, name):
     arguments = [DIRECTORY.parent / "harness/run", DIRECTORY / name]
     assert run_on_debian_kernel(arguments, MODULES, version, timeout_s=580) == 0
+
+
+def test_verifier_of_linux_6_1():
+    assert run_on_debian_kernel([VERIFIER_TEST], version="6.1") == 0
+
+
+def test_verifier_of_linux_6_12():
+    assert run_on_debian_kernel([VERIFIER_TEST], version="6.12") == 0
 
 
 def test_cutover_on_linux_6_1():
