@@ -75,5 +75,4 @@ The copy of an unleased frame now has no size, as such a frame has no receipt.
 ## Not done
 
 - A restarted `overlayd` does not resume a drain.
-- The command still probes idle peers, with 64 segments each.
 - The copies of a broadcast are held only on uplinks. A route to a peer through a device that receives no VXLAN is not covered.

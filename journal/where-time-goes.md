@@ -5,3 +5,84 @@
 Which step of `miravel-adopted.toml` takes the time at 400 hosts and 3 M frames/s, and what do its hosts wait for?
 One machine cannot answer it: 400 hosts need 56,000 devices under one RTNL lock, and the load needs 320 cores.
 The smallest cluster is 80 machines of 4 cores with 5 hosts each, and one for the control plane.
+
+The second question was whether the same run passes once idle peers get no probes and frames stay in the kernel.
+Five hosts had overloaded the slowest machines, so that cluster had 100 machines.
+
+## Method
+
+`overlay-lab run --profile` records when each host finishes each step. Every 20 ms it reads the kernel stack of the host's `overlay-adopt` command,
+or of `overlayd`'s control thread. "Computing" includes the wait for a CPU. "Peers" is a command that waits for an `overlayd` whose control thread is idle,
+which means echoes, path probes and drains. Sending is not a state of its own, because no call blocks on it. The machines spent 3% to 9% of their time in the network stack.
+
+The machines are virtual, and their hypervisors took between 0% and 72% of the time that they asked for. A packet between two machines was 7 ms late at the median and
+205 ms at p99.9. **No run below is valid for delay or loss.** All are single runs.
+
+## Runs
+
+| Commit | Hosts per machine | Frames/s | Adoptions at once | Result |
+|---|---|---|---|---|
+| c0c5d3d2 | 5 | 3 M | 320 | Failed after 50 s, with 328 hosts adopted. The checker then ran out of 32 GB |
+| c0c5d3d2 | 5 | 3 M | 80 | Failed after 75 s, with 234 adopted. 40 of 80 fabrics overflowed |
+| 7b5fd161 | 4 | 3 M | 40 | Failed in the first wave: the classifier did not load on the six machines with Linux 6.18. One fabric overflowed |
+| 7b5fd161 | 5.3 | **1.2 M** | 75 | Reached `finalize`. Void, since two fabrics overflowed. P1 to P4 held over 206 M frames |
+
+The last run left out those six machines and the 19 slowest. It is the largest that finished, and the table is its.
+
+## The table
+
+Times are seconds from the step's start. The limit is what these machines would need for the step's own round trips (15 ms each) and disk writes.
+
+| Step | Took | Limit | 50% | 90% | Last | Until 90%, the hosts were | The last ones were |
+|---|---|---|---|---|---|---|---|
+| Adopt 40 | 12.0 | 2.5 | 9.3 | 10.4 | 12.0 | Waiting for peers 45%, for a controller 34%, for timers and the kernel 5%; computing 16%; disk 0.3% | Waiting for peers, over 60% of their time |
+| Switch 40 | 0.46 | 0.08 | 0.16 | 0.27 | 0.27 | Waiting for a controller 92%; computing 7% | As the others |
+| Adopt 360, five in turn on each machine | 96.3 | 12.5 | 41.8 | 65.8 | 96.3 | Controller 48%, peers 38%, timers and the kernel 3%; computing 11%; disk 0.2% | On machines that lost 32% and 52% of their time to the hypervisor, against 12% on average |
+| Switch 360 | 14.2 | 0.08 | 0.30 | 0.48 | 14.2 | Controller 92%; computing 8% | On one machine that lost 44% |
+| Roll back | 9.1 | 0.1 | 7.12 | 7.14 | 8.6 | Controller 94%, which waited for the check of all pairs; computing 6% | On one machine that lost 33% |
+| Switch, with a rack and a partition out for 3 s | 5.4 | 3.1 | 0.21 | 0.34 | 3.8 | Controller 97%; computing 3% | The rack without power |
+| `contracted` | 5.5 | 0.15 | 4.35 | 4.38 | 4.5 | Controller 97%, for the same check; computing 4% | On one machine that lost 44% |
+| `finalize` | 6.2 | 0.15 | 5.82 | 5.84 | 5.9 | The same | On the same machine |
+| **All steps** | **149** | **19** | | | | | |
+
+How the limits were counted:
+
+- An adoption watches its traffic for a packet's lifetime, 2 s, during which it can probe its 36 active peers. Loading the classifier and three calls to a controller take about 0.5 s.
+- A stage step is the command, an etcd commit, the assignment, the host's disk write and its confirmation: 40 ms. `switched` is two such steps.
+- A path check adds one round trip, and 400 echoes of 5 µs from each host.
+
+| Single requests | Typical | Slowest 1% |
+|---|---|---|
+| One `take-over` in the large wave | 12.2 s | 27 s |
+| One host's assignment in the switch of 360 | 0.29 s | 13 s |
+| A frame's extra delay, without a switch | 0 | 339 ms, mostly the machines' links |
+
+The machines were 47% idle throughout. The lab's fabric and generator took 63% of a core on each, and an `overlayd` 7.4%. One sampled host sent and received 99.7% of its adopted frames in the kernel.
+
+## What the runs found
+
+**The hosts mostly wait, so the coordination is what has to change.**
+
+1. *Probes for every peer.* Each `take-over` sent 64 TCP probes to each of 399 peers, at once and in up to three rounds: 94,000 packets with their replies, or 22 M for 234 hosts.
+   That overflowed the fabrics, which broke the hosts' streams to the controllers, and `take-over` then refused peers as silent.
+   `overlayd` now probes only the peers whose frames it has counted, one peer in each round trip. The last run had 32,000 packets for each adoption, and two overflows.
+2. *That was still too many.* A host has 36 active peers, but one host's log named 399. The likely cause is one multicast of its bridge on the spanning network, which makes every peer active.
+   The survey now waits up to 6 s for a pause of 2 s between such frames. This came after the last run.
+3. *Checks of all pairs* took 17 of the 21 s of the rollback, `contracted` and `finalize`. They are now sampled, except before `finalize`.
+4. *`take-over` waits for controllers* for a third to a half of its time. It fetched the whole inventory, always from the first replica, which used 74% of a core against 17% for the others.
+   It now fetches its own networks. It also waits until every connected host has applied the change, so the slowest machine delays every command. The samples do not tell these apart.
+5. *The checker* kept one track for each source port, and Linux gives each flow its own. It now merges the kernel's ports, and judged 206 M frames in 20 s.
+6. *The classifier exceeded the verifier's limit on Linux 6.18*, while 7.3 loaded it.
+
+Options for the probes that were not built:
+
+| Option | Why not |
+|---|---|
+| Probe only behind the old owner's last packet | 400 busy peers would take 100 ms of sending inside the hold, and the command could not refuse beforehand |
+| Fewer probes for each peer | 64 already miss a given one of 16 paths with a probability of 1.6% |
+| A fixed pace, for all peers | The count still grows with the square of the fleet |
+
+## What stands in the way
+
+A valid run needs machines that keep their CPUs. In the last one, h77 lost frames before its own `overlayd` had them, on a machine whose fabric overflowed, and that voids the run for all.
+98,289 frames were lost and 115 got no signal. The listed ones involve that machine or a stalled one, but not all were traced.

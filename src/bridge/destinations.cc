@@ -64,6 +64,10 @@ PeerSet Destinations::list_peers() const {
   return peers;
 }
 
+bool Destinations::has_unicast_traffic(wire::Ipv4Address peer) const {
+  return std::atomic_ref(entries_.get()[get_index(peer)].frame_count).load() != 0;
+}
+
 Destinations::Traffic Destinations::get_traffic(wire::Ipv4Address peer) const {
   Traffic traffic;
   for (const uint32_t index : indexes_by_peer_.at(peer)) {

@@ -43,6 +43,8 @@ class Destinations {
   uint64_t& get_gate(uint32_t index) const { return entries_.get()[index].gate; }
   /// Includes the frames that the VXLAN devices may have flooded.
   Traffic get_traffic(wire::Ipv4Address peer) const;
+  /// True if a frame was for this peer alone.
+  bool has_unicast_traffic(wire::Ipv4Address peer) const;
 
  private:
   uint32_t assign_index(const AddressKey& key);

@@ -14,6 +14,9 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kMaxSmallPeerCount = 32;
 /// Reading every peer's counts delays the timing of the replies, so it is not done at each step.
 constexpr protocol::Duration kScanInterval = 20ms;
+/// One broadcast reaches every host of a network. The survey waits this long for a pause between
+/// two, before it probes them all.
+constexpr protocol::Duration kFloodPauseTimeout = 3 * protocol::kMaxPacketLifetime;
 constexpr size_t kMaxNamedCount = 8;
 
 std::string describe_unmeasured_peers(const io::SpreadMeter& meter) {
@@ -40,15 +43,20 @@ void run_survey(const Destinations& destinations, protocol::Time observed_since,
   for (protocol::Time scan_time = protocol::kDistantPast; !stop.stop_requested();) {
     if (meter.is_idle() || Clock::now() >= scan_time + kScanInterval) {
       scan_time = Clock::now();
+      bool has_packets_in_flight = false;
       std::erase_if(idle_peers, [&](wire::Ipv4Address peer) {
-        const bool is_probed = is_small_fleet || destinations.get_traffic(peer).frame_count != 0;
-        if (is_probed) {
+        const protocol::Time last_frame_time =
+            std::max(observed_since, destinations.get_traffic(peer).last_frame_time);
+        const bool is_recent = scan_time < last_frame_time + protocol::kMaxPacketLifetime;
+        if (is_small_fleet || destinations.has_unicast_traffic(peer) ||
+            (is_recent && scan_time >= observed_since + kFloodPauseTimeout)) {
           meter.add_peer(peer);
+          return true;
         }
-        return is_probed;
+        has_packets_in_flight |= is_recent;
+        return false;
       });
-      if (meter.is_idle() &&
-          (idle_peers.empty() || scan_time >= observed_since + protocol::kMaxPacketLifetime)) {
+      if (meter.is_idle() && !has_packets_in_flight) {
         return;
       }
     }

@@ -10,8 +10,8 @@
 
 namespace overlay::bridge {
 
-/// Only a peer that gets frames is probed. The others need no drain once the traffic has been
-/// observed for a packet's lifetime. A host with few peers probes all, which takes less time.
+/// Only a peer that gets frames is probed. The others need no drain once they have got none for a
+/// packet's lifetime. A host with few peers probes all, which takes less time.
 class PathSurvey {
  public:
   /// `destinations` has counted every frame from `observed_since` on, and must not change until

@@ -34,6 +34,20 @@ def read_counters(underlay):
             for item in items["nftables"] if "counter" in item}
 
 
+def test_owner_change_probes_every_peer_of_continual_broadcasts(fleet):
+    first, second = fleet.create_hosts(2)
+    sender, receiver = TapGuest(first), TapGuest(second)
+    fleet.apply_inventory()
+    declare_idle_peers(fleet, sender.vni)
+    start_counters(fleet.underlay)
+    stream = FrameStream(sender, receiver, 20, destination_mac="ff:ff:ff:ff:ff:ff")
+    stream.wait_for_progress()
+    first.take_over("--force")
+    stream.wait_for_progress()
+    assert read_counters(fleet.underlay)["idle"] >= 64 * IDLE_PEER_COUNT
+    assert stream.finish_stream().is_clean
+
+
 def test_owner_change_probes_no_idle_peer(fleet):
     first, second = fleet.create_hosts(2)
     sender, receiver = TapGuest(first), TapGuest(second)
