@@ -23,7 +23,7 @@ The machines are virtual, and their hypervisors took between 0% and 72% of the t
 | Commit | Hosts per machine | Frames/s | Adoptions at once | Result |
 |---|---|---|---|---|
 | c0c5d3d2 | 5 | 3 M | 320 | Failed after 50 s, with 328 hosts adopted. The checker then ran out of 32 GB |
-| c0c5d3d2 | 5 | 3 M | 80 | Failed after 75 s, with 234 adopted. 40 of 80 fabrics overflowed |
+| c0c5d3d2 | 5 | 3 M | 80 | Failed after 75 s, with 234 adopted. 37 of 80 fabrics overflowed |
 | 7b5fd161 | 4 | 3 M | 40 | Failed in the first wave: the classifier did not load on the six machines with Linux 6.18. One fabric overflowed |
 | 7b5fd161 | 5.3 | **1.2 M** | 75 | Reached `finalize`. Void, since two fabrics overflowed. P1 to P4 held over 206 M frames |
 
@@ -84,5 +84,5 @@ Options for the probes that were not built:
 
 ## What stands in the way
 
-A valid run needs machines that keep their CPUs. In the last one, h77 lost frames before its own `overlayd` had them, on a machine whose fabric overflowed, and that voids the run for all.
-98,289 frames were lost and 115 got no signal. The listed ones involve that machine or a stalled one, but not all were traced.
+A valid run needs machines that keep their CPUs. The last one lost 98,289 frames, and its two fabrics that overflowed account for 30,291 packets. The first 40 listed losses are all
+of h77, on one of those two machines, and begin with its `take-over`. The rest are untraced. 115 oversize frames got no signal or one that was up to 13 s late, most of them in the switch of 360 hosts.
