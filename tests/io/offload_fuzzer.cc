@@ -25,7 +25,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                                                                 0, packet.frame.size() - 14)));
 
   std::vector<Buffer> frames = segment_packet(packet.header, frame);
-  tap::complete_checksum(packet.header, frame);
+  offload::complete_checksum(packet.header, frame);
   frames.push_back(frame);
   Buffer& changed = frames[input.ConsumeIntegralInRange<size_t>(0, frames.size() - 1)];
   change_bytes(changed.data(), changed.size());
@@ -34,7 +34,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (size_t index = 0; index < restored.size(); ++index) {
     // A checksum of zero has two encodings.
     const auto normalize_checksum = [](Buffer segment) {
-      uint8_t* field = &segment[(segment[12] == 0x08 ? 34 : 54) + tap::kTcpChecksumOffset];
+      uint8_t* field = &segment[(segment[12] == 0x08 ? 34 : 54) + offload::kTcpChecksumOffset];
       wire::store_big_endian<uint16_t>(field, wire::load_big_endian<uint16_t>(field) % 0xFFFF);
       return segment;
     };

@@ -7,19 +7,19 @@ namespace {
 
 class OffloadTest : public ::testing::TestWithParam<bool> {
  protected:
-  static std::vector<Buffer> make_segments(size_t payload_size, uint8_t flags = tap::kTcpAck) {
+  static std::vector<Buffer> make_segments(size_t payload_size, uint8_t flags = offload::kTcpAck) {
     const TcpPacket packet(GetParam(), payload_size, 1001, flags);
     return segment_packet(packet.header, packet.frame);
   }
 };
 
 TEST_P(OffloadTest, SegmentsHaveCorrectHeadersAndChecksums) {
-  constexpr uint8_t kAck = tap::kTcpAck;
+  constexpr uint8_t kAck = offload::kTcpAck;
   const TcpPacket packet(GetParam(), 2500, 1001,
-                         kAck | tap::kTcpPush | tap::kTcpFin | tap::kTcpWindowReduced);
+                         kAck | offload::kTcpPush | offload::kTcpFin | offload::kTcpWindowReduced);
   const std::vector<Buffer> frames = segment_packet(packet.header, packet.frame);
-  const Buffer expected_flags = {kAck | tap::kTcpWindowReduced, kAck,
-                                 kAck | tap::kTcpPush | tap::kTcpFin};
+  const Buffer expected_flags = {kAck | offload::kTcpWindowReduced, kAck,
+                                 kAck | offload::kTcpPush | offload::kTcpFin};
   ASSERT_EQ(frames.size(), 3);
   Buffer payload;
   for (size_t index = 0; index < frames.size(); ++index) {
@@ -33,9 +33,9 @@ TEST_P(OffloadTest, SegmentsHaveCorrectHeadersAndChecksums) {
       EXPECT_EQ(wire::parse_ipv6_header(ip).value().payload_size, tcp.size());
     }
     EXPECT_EQ(packet.sum_pseudo_header(tcp.size()).add_bytes(tcp).finish(), 0);
-    EXPECT_EQ(wire::load_big_endian<uint32_t>(&tcp[tap::kTcpSequenceOffset]),
+    EXPECT_EQ(wire::load_big_endian<uint32_t>(&tcp[offload::kTcpSequenceOffset]),
               static_cast<uint32_t>(TcpPacket::kFirstSequenceNumber + payload.size()));
-    EXPECT_EQ(tcp[tap::kTcpFlagsOffset], expected_flags[index]);
+    EXPECT_EQ(tcp[offload::kTcpFlagsOffset], expected_flags[index]);
     payload.insert(payload.end(), tcp.begin() + TcpPacket::kTcpHeaderSize, tcp.end());
   }
   EXPECT_EQ(payload, PacketBuilder(2500).build());
@@ -51,8 +51,8 @@ TEST_P(OffloadTest, UdpSegmentsHaveCorrectLengthsAndChecksums) {
   };
   constexpr size_t kUdpSize = wire::kUdpHeaderSize + 2500;
   Buffer header(wire::kUdpHeaderSize);
-  wire::store_big_endian<uint16_t>(&header[tap::kUdpSizeOffset], kUdpSize);
-  wire::store_big_endian<uint16_t>(&header[tap::kUdpChecksumOffset],
+  wire::store_big_endian<uint16_t>(&header[offload::kUdpSizeOffset], kUdpSize);
+  wire::store_big_endian<uint16_t>(&header[offload::kUdpChecksumOffset],
                                    ~sum_pseudo_header(kUdpSize).finish());
   PacketBuilder builder(2500);
   builder.add_bytes(header);
@@ -60,17 +60,18 @@ TEST_P(OffloadTest, UdpSegmentsHaveCorrectLengthsAndChecksums) {
              : builder.add_ipv6({.next_header = wire::kProtocolUdp});
   const Buffer packet = builder.add_ethernet().build();
   const auto udp_offset = static_cast<uint16_t>(packet.size() - kUdpSize);
-  const std::vector<Buffer> frames = segment_packet({.flags = tap::kNeedsChecksum,
-                                                     .segmentation_type = tap::kSegmentationUdp,
-                                                     .segment_size = 1001,
-                                                     .checksum_start = udp_offset,
-                                                     .checksum_offset = tap::kUdpChecksumOffset},
-                                                    packet);
+  const std::vector<Buffer> frames =
+      segment_packet({.flags = offload::kNeedsChecksum,
+                      .segmentation_type = offload::kSegmentationUdp,
+                      .segment_size = 1001,
+                      .checksum_start = udp_offset,
+                      .checksum_offset = offload::kUdpChecksumOffset},
+                     packet);
   ASSERT_EQ(frames.size(), 3);
   Buffer payload;
   for (const Buffer& frame : frames) {
     const wire::Bytes udp = wire::Bytes(frame).subspan(udp_offset);
-    EXPECT_EQ(wire::load_big_endian<uint16_t>(&udp[tap::kUdpSizeOffset]), udp.size());
+    EXPECT_EQ(wire::load_big_endian<uint16_t>(&udp[offload::kUdpSizeOffset]), udp.size());
     EXPECT_EQ(sum_pseudo_header(udp.size()).add_bytes(udp).finish(), 0);
     payload.insert(payload.end(), udp.begin() + wire::kUdpHeaderSize, udp.end());
   }
@@ -79,7 +80,7 @@ TEST_P(OffloadTest, UdpSegmentsHaveCorrectLengthsAndChecksums) {
 
 TEST_P(OffloadTest, SegmenterRefusesInconsistentHeaders) {
   const TcpPacket packet(GetParam(), 20000, 1000);
-  using Change = void (*)(tap::OffloadHeader&);
+  using Change = void (*)(offload::OffloadHeader&);
   for (const Change change : std::initializer_list<Change>{
            [](auto& header) { header.segment_size = 0; },
            [](auto& header) { header.flags = 0; },
@@ -88,23 +89,23 @@ TEST_P(OffloadTest, SegmenterRefusesInconsistentHeaders) {
            [](auto& header) { header.segmentation_type ^= 5; },
            [](auto& header) { header.segmentation_type = 3; },
        }) {
-    tap::OffloadHeader header = packet.header;
+    offload::OffloadHeader header = packet.header;
     change(header);
-    EXPECT_FALSE(tap::Segmenter::parse_packet(header, packet.frame));
+    EXPECT_FALSE(offload::Segmenter::parse_packet(header, packet.frame));
   }
 }
 
 TEST_P(OffloadTest, CompletesAChecksumOnlyWithinTheFrame) {
   TcpPacket packet(GetParam(), 333, 0);
-  ASSERT_TRUE(tap::complete_checksum(packet.header, packet.frame));
+  ASSERT_TRUE(offload::complete_checksum(packet.header, packet.frame));
   const wire::Bytes tcp = wire::Bytes(packet.frame).subspan(packet.header.checksum_start);
   EXPECT_EQ(packet.sum_pseudo_header(tcp.size()).add_bytes(tcp).finish(), 0);
   packet.header.checksum_offset = tcp.size() - 1;
-  EXPECT_FALSE(tap::complete_checksum(packet.header, packet.frame));
+  EXPECT_FALSE(offload::complete_checksum(packet.header, packet.frame));
 }
 
 TEST_P(OffloadTest, CoalescingIsTheInverseOfSegmentation) {
-  const std::vector<Buffer> frames = make_segments(60000, tap::kTcpAck | tap::kTcpPush);
+  const std::vector<Buffer> frames = make_segments(60000, offload::kTcpAck | offload::kTcpPush);
   EXPECT_EQ(coalesce_and_segment(frames), frames);
 }
 
@@ -118,7 +119,7 @@ TEST_P(OffloadTest, CoalescingStopsBeforeAnyChangedByte) {
 }
 
 TEST_P(OffloadTest, CoalescingStopsAtAGapAndAtFin) {
-  std::vector<Buffer> frames = make_segments(4004, tap::kTcpAck | tap::kTcpFin);
+  std::vector<Buffer> frames = make_segments(4004, offload::kTcpAck | offload::kTcpFin);
   EXPECT_EQ(coalesce_and_segment(frames).size(), 3);
   frames.erase(frames.begin() + 1);
   EXPECT_EQ(coalesce_and_segment(frames).size(), 0);

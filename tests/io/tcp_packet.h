@@ -1,17 +1,19 @@
 #pragma once
 
 #include "io/tap/coalescer.h"
-#include "io/tap/segmenter.h"
 #include "tests/wire/packet_builder.h"
 #include "wire/inner_frame.h"
+#include "wire/segmenter.h"
 
 namespace overlay::testing {
 
+namespace offload = wire::offload;
 namespace tap = io::tap;
 
-inline std::vector<Buffer> segment_packet(const tap::OffloadHeader& header, wire::Bytes packet) {
+inline std::vector<Buffer> segment_packet(const offload::OffloadHeader& header,
+                                          wire::Bytes packet) {
   std::vector<Buffer> frames;
-  const auto segmenter = tap::Segmenter::parse_packet(header, packet);
+  const auto segmenter = offload::Segmenter::parse_packet(header, packet);
   for (size_t index = 0; segmenter && index < segmenter->get_segment_count(); ++index) {
     Buffer frame(wire::kMaxFrameSize);
     frames.push_back(to_buffer({frame.data(), segmenter->write_segment(index, frame.data())}));
@@ -40,24 +42,26 @@ struct TcpPacket {
   static constexpr uint32_t kFirstSequenceNumber = 0xFFFFFF00;
   static constexpr uint16_t kTcpHeaderSize = 32;
 
-  TcpPacket(bool is_ipv4, size_t payload_size, uint16_t segment_size, uint8_t flags = tap::kTcpAck)
+  TcpPacket(bool is_ipv4, size_t payload_size, uint16_t segment_size,
+            uint8_t flags = offload::kTcpAck)
       : is_ipv4(is_ipv4) {
     Buffer tcp(kTcpHeaderSize);
-    wire::store_big_endian(&tcp[tap::kTcpSequenceOffset], kFirstSequenceNumber);
-    tcp[tap::kTcpDataOffsetOffset] = kTcpHeaderSize / 4 << 4;
-    tcp[tap::kTcpFlagsOffset] = flags;
-    wire::store_big_endian<uint16_t>(&tcp[tap::kTcpChecksumOffset],
+    wire::store_big_endian(&tcp[offload::kTcpSequenceOffset], kFirstSequenceNumber);
+    tcp[offload::kTcpDataOffsetOffset] = kTcpHeaderSize / 4 << 4;
+    tcp[offload::kTcpFlagsOffset] = flags;
+    wire::store_big_endian<uint16_t>(&tcp[offload::kTcpChecksumOffset],
                                      ~sum_pseudo_header(kTcpHeaderSize + payload_size).finish());
     PacketBuilder builder(payload_size);
     builder.add_bytes(tcp);
     is_ipv4 ? builder.add_ipv4({.protocol = wire::kProtocolTcp})
             : builder.add_ipv6({.next_header = wire::kProtocolTcp});
     frame = builder.add_ethernet().build();
-    header = {.flags = tap::kNeedsChecksum,
-              .segmentation_type = is_ipv4 ? tap::kSegmentationTcpIpv4 : tap::kSegmentationTcpIpv6,
+    header = {.flags = offload::kNeedsChecksum,
+              .segmentation_type =
+                  is_ipv4 ? offload::kSegmentationTcpIpv4 : offload::kSegmentationTcpIpv6,
               .segment_size = segment_size,
               .checksum_start = static_cast<uint16_t>(frame.size() - payload_size - kTcpHeaderSize),
-              .checksum_offset = tap::kTcpChecksumOffset};
+              .checksum_offset = offload::kTcpChecksumOffset};
   }
 
   wire::Checksum sum_pseudo_header(size_t tcp_size) const {
@@ -70,7 +74,7 @@ struct TcpPacket {
 
   bool is_ipv4;
   Buffer frame;
-  tap::OffloadHeader header;
+  offload::OffloadHeader header;
 };
 
 }  // namespace overlay::testing

@@ -78,9 +78,9 @@ void ClassifierModel::finish_frame() {
 
 void ClassifierModel::emit_packet() {
   count_packet(*route_, choice_, 1, frame_.size(), start_time_ns_);
-  if (const LaneTerms terms = choice_.get_terms(); !terms.is_unleased) {
+  if (!choice_.get_terms().is_unleased) {
     const size_t byte_count =
-        terms.keeps_copies ? frame_.size() : std::min(frame_.size(), PacketRing::kHeadersSize);
+        select_record_size(tables_.ring, *choice_.lane, frame_.size(), start_time_ns_);
     uint64_t position = 0;
     PacketRecord& record = reserve_record(tables_.ring, byte_count, position);
     record = {.sent_at_ns = start_time_ns_,
@@ -88,10 +88,10 @@ void ClassifierModel::emit_packet() {
               .number = static_cast<uint32_t>(choice_.word >> kLaneCountShift),
               .vni = guest_.vni,
               .frame_size = static_cast<uint32_t>(frame_.size()),
+              .byte_count = static_cast<uint32_t>(byte_count),
               .source_port_base = wire::kFirstLanePort,
               .segment_count = 1,
               .outer_size = static_cast<uint16_t>(choice_.outer_size),
-              .byte_count = static_cast<uint16_t>(byte_count),
               .lane = static_cast<uint8_t>(choice_.lane_index)};
     std::memcpy(&record + 1, frame_.data(), byte_count);
     commit_record(tables_.ring, record, position);

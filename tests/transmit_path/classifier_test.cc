@@ -7,6 +7,7 @@
 #include "bridge/fast_path/eligibility_maps.h"
 #include "bridge/steering.h"
 #include "datapath/adopted/packet_ring_reader.h"
+#include "datapath/adopted/transmit_admission.h"
 #include "tests/transmit_path/adopted_pair.h"
 #include "wire/udp_port.h"
 
@@ -188,9 +189,10 @@ TEST_P(ClassifierTest, SendsWhatTheEngineSendsAndPuntsTheRest) {
     const Verdict verdict = run_classifier(packet);
     EXPECT_EQ(verdict, expected_verdict);
     std::vector<Buffer> recorded_frames;
-    reader.read_records(tables->ring, wire::kFirstLanePort, [&](const auto&, wire::Bytes bytes) {
-      recorded_frames.push_back(to_buffer(bytes));
-    });
+    reader.read_records(tables->ring, wire::kFirstLanePort,
+                        [&](auto, const datapath::OffloadedPacket& recorded) {
+                          recorded_frames.push_back(to_buffer(recorded.bytes));
+                        });
     EXPECT_EQ(recorded_frames,
               std::vector(verdict == Verdict::kSent && !GetParam().is_unmanaged ? 1 : 0, frame));
     send_through_engine(frame);

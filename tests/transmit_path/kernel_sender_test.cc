@@ -417,7 +417,7 @@ class RingTest : public ::testing::Test {
   uint64_t add_record(uint32_t number, uint16_t source_port_base = wire::kFirstLanePort) {
     uint64_t position = 0;
     datapath::PacketRecord& record = reserve_record(ring, kByteCount, position);
-    record = {.number = number, .source_port_base = source_port_base, .byte_count = kByteCount};
+    record = {.number = number, .byte_count = kByteCount, .source_port_base = source_port_base};
     std::memset(&record + 1, static_cast<uint8_t>(number), kByteCount);
     commit_record(ring, record, position);
     return position;
@@ -425,8 +425,8 @@ class RingTest : public ::testing::Test {
 
   std::vector<uint32_t> read_numbers() {
     std::vector<uint32_t> numbers;
-    reader.read_records(ring, wire::kFirstLanePort, [&](const auto& record, wire::Bytes bytes) {
-      EXPECT_EQ(to_buffer(bytes), Buffer(kByteCount, static_cast<uint8_t>(record.number)));
+    reader.read_records(ring, wire::kFirstLanePort, [&](auto, const auto& record) {
+      EXPECT_EQ(to_buffer(record.bytes), Buffer(kByteCount, static_cast<uint8_t>(record.number)));
       numbers.push_back(record.number);
     });
     return numbers;
@@ -448,6 +448,36 @@ TEST_F(RingTest, ReaderSkipsOtherWorkersAndWaitsForAnUnfinishedRecord) {
   EXPECT_THAT(read_numbers(), ElementsAre(1));
   commit_record(ring, record, position);
   EXPECT_THAT(read_numbers(), ElementsAre(3, 4));
+}
+
+TEST_F(RingTest, OnlyLanesBelowTheRateKeepCopies) {
+  ring.byte_cost_ns = datapath::PacketRing::kMinByteCostNs;
+  datapath::TransmitLane lane = {};
+  int64_t now_ns = 0;
+  const auto count_copies = [&](int64_t interval_ns) {
+    int copy_count = 0;
+    for (int count = 0; count < 1000; ++count, now_ns += interval_ns) {
+      copy_count += select_record_size(ring, lane, 64'000, now_ns) == 64'000 ? 1 : 0;
+    }
+    return copy_count;
+  };
+  EXPECT_EQ(count_copies(4'000'000), 1000);
+  EXPECT_LT(count_copies(50'000), 5);
+  EXPECT_GT(count_copies(4'000'000), 980);
+}
+
+TEST_F(RingTest, HighTotalRateLowersEachLanesRateForAWhile) {
+  ring.byte_cost_ns = datapath::PacketRing::kMinByteCostNs;
+  Time now = Time(1h);
+  for (int count = 0; count < 10; ++count, now += 1ms) {
+    ring.end_position += 1'000'000;
+    reader.adapt_to_rate(ring, now);
+  }
+  EXPECT_GT(ring.byte_cost_ns, 4 * datapath::PacketRing::kMinByteCostNs);
+  for (int count = 0; count < 30; ++count) {
+    now += reader.adapt_to_rate(ring, now);
+  }
+  EXPECT_EQ(ring.byte_cost_ns, datapath::PacketRing::kMinByteCostNs);
 }
 
 TEST_F(RingTest, LateReaderGetsTheNewestRecords) {

@@ -6,12 +6,14 @@ from collections import Counter
 
 from harness import LinuxGuest, TcpStream, wait_until
 
+ETH_P_ALL = 3
 UDP_SEGMENT = 103
+DATAGRAMS = [bytes([index]) * 1000 for index in range(20)] + [b"last"]
 
 
-def create_pair(fleet, **options):
+def create_pair(fleet, keys=""):
     sender, receiver = (LinuxGuest(host) for host in fleet.create_hosts(2))
-    fleet.apply_inventory(keys_by_vm={sender: options.get("keys", "")})
+    fleet.apply_inventory(keys_by_vm={sender: keys})
     fleet.adopt_hosts(sender.host)
     return sender, receiver
 
@@ -38,6 +40,34 @@ def wait_for_classifier(host, frame_count=1000):
     wait_until(has_enough_frames, f"the classifier of {host.name} sends the frames")
 
 
+def connect_with_segmentation(sender, receiver):
+    """Returns two UDP sockets. The first sends DATAGRAMS as one aggregate."""
+    with receiver.enter_namespace():
+        server = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    with sender.enter_namespace():
+        client = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    server.bind((receiver.ipv4, 0))
+    server.settimeout(10)
+    client.setsockopt(socket.SOL_UDP, UDP_SEGMENT, len(DATAGRAMS[0]))
+    client.connect(server.getsockname())
+    return client, server
+
+
+def open_sniffer(host):
+    with host.enter_namespace():
+        sniffer = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+    sniffer.bind(("eth0", ETH_P_ALL))
+    sniffer.settimeout(10)
+    return sniffer
+
+
+def read_aggregate_port(sniffer):
+    """Returns the source port of the next UDP packet that exceeds the uplink's MTU."""
+    while len(packet := sniffer.recv(4000)) < 4000 or packet[9] != socket.IPPROTO_UDP:
+        pass
+    return int.from_bytes(packet[20:22], "big")
+
+
 def test_bulk_tcp_returns_to_the_classifier_after_a_punt(fleet):
     sender, receiver = create_pair(fleet)
     for address in (receiver.ipv4, receiver.ipv6):
@@ -57,17 +87,10 @@ def test_udp_segments_and_a_guests_own_tunnel_arrive(fleet):
     wait_for_classifier(sender.host)
     assert stream.finish_stream().is_clean
 
-    with receiver.enter_namespace():
-        server = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    with sender.enter_namespace():
-        client = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    server.bind((receiver.ipv4, 0))
-    server.settimeout(10)
-    client.setsockopt(socket.SOL_UDP, UDP_SEGMENT, 1000)
-    datagrams = [bytes([index]) * 1000 for index in range(20)] + [b"last"]
+    client, server = connect_with_segmentation(sender, receiver)
     for _ in range(3):
-        client.sendto(b"".join(datagrams), server.getsockname())
-        assert [server.recv(2000) for _ in datagrams] == datagrams
+        client.send(b"".join(DATAGRAMS))
+        assert [server.recv(2000) for _ in DATAGRAMS] == DATAGRAMS
 
     # Linux cannot add a second tunnel to such a packet's offloads, so overlayd sends it.
     for guest, peer in ((sender, receiver), (receiver, sender)):
@@ -88,3 +111,28 @@ def test_rate_limit_applies_in_the_classifier(fleet):
     wait_for_classifier(sender.host)
     wait_until(lambda: read_counters(sender.host)["drop_limit"] > 0, "the limit drops frames")
     assert stream.finish_stream().is_clean
+
+
+def test_aggregates_that_a_dead_path_takes_are_sent_again(fleet):
+    sender, receiver = (LinuxGuest(host) for host in fleet.create_hosts(2))
+    fleet.apply_inventory()
+    fleet.adopt_hosts()
+    sender.wait_for_ping(receiver.ipv4)
+    client, server = connect_with_segmentation(sender, receiver)
+
+    def exchange_aggregates():
+        client.send(b"".join(DATAGRAMS))
+        assert [server.recv(2000) for _ in DATAGRAMS] == DATAGRAMS
+
+    def is_sent_by_classifier():
+        count = read_counters(sender.host)["classifier"]
+        exchange_aggregates()
+        return read_counters(sender.host)["classifier"] >= count + len(DATAGRAMS)
+
+    wait_until(is_sent_by_classifier, "the classifier sends the aggregates")
+    with open_sniffer(sender.host) as sniffer:
+        wait_until(is_sent_by_classifier, "the classifier sends an aggregate")
+        port = read_aggregate_port(sniffer)
+    fleet.underlay.add_fault(f"ip saddr {sender.host.address} udp sport {port}")
+    exchange_aggregates()
+    assert read_counters(sender.host)["resent"] >= len(DATAGRAMS)

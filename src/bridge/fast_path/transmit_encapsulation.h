@@ -56,9 +56,7 @@ inline void record_packet(const __sk_buff* skb, datapath::PacketRing& ring,
                           const datapath::LaneChoice& choice, const InnerFrame& frame, uint32_t vni,
                           uint16_t source_port, int64_t now_ns) {
   const datapath::LaneTerms terms = choice.get_terms();
-  const bool is_whole =
-      skb->len <= datapath::PacketRing::kHeadersSize || (terms.keeps_copies && skb->gso_size == 0);
-  const uint64_t byte_count = check_size(is_whole ? skb->len : datapath::PacketRing::kHeadersSize,
+  const uint64_t byte_count = check_size(select_record_size(ring, *choice.lane, skb->len, now_ns),
                                          datapath::PacketRing::kMaxByteCount);
   if (byte_count == 0) {
     return;
@@ -72,6 +70,7 @@ inline void record_packet(const __sk_buff* skb, datapath::PacketRing& ring,
   record.frame_size = skb->len;
   record.source_port_base = source_port - terms.port_index;
   record.segment_count = frame.segment_count;
+  record.segment_size = frame.max_segment_size - frame.header_size;
   record.outer_size = choice.outer_size;
   record.byte_count = byte_count;
   record.lane = choice.lane_index;

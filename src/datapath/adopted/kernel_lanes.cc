@@ -7,10 +7,6 @@
 namespace overlay::datapath {
 namespace {
 
-/// A lane keeps copies up to 20 MB/s, which takes a tenth of the ring between two of its reads.
-constexpr protocol::Duration kCopyWindow = std::chrono::milliseconds(10);
-constexpr uint32_t kMaxCopiedByteCount = 200'000;
-
 LaneTerms get_terms(uint64_t word) { return std::bit_cast<LaneTerms>(static_cast<uint32_t>(word)); }
 
 uint64_t make_word(uint64_t sent_count, LaneTerms terms) {
@@ -62,7 +58,6 @@ void KernelLanes::write_terms(uint8_t lane, const LaneGrant& grant, bool changes
                            .port_index = protocol::get_port_index(grant.path),
                            .format = protocol::get_format(grant.path),
                            .is_unleased = grant.is_unleased,
-                           .keeps_copies = lanes_[lane].keeps_copies,
                            .version = get_terms(previous).version + (changes_version ? 1U : 0U)};
   while (!word.compare_exchange_weak(previous, make_word(previous >> kLaneCountShift, terms))) {
   }
@@ -92,22 +87,6 @@ void KernelLanes::collect_counts() {
 void KernelLanes::restart_admissions() {
   for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
     write_terms(lane, lanes_[lane].grant, /*changes_version=*/true);
-  }
-}
-
-void KernelLanes::on_packet_recorded(uint8_t index, uint32_t frame_size, protocol::Time sent_at) {
-  Lane& lane = lanes_[index];
-  bool keeps_copies = lane.keeps_copies;
-  if (sent_at - lane.window_start >= kCopyWindow) {
-    keeps_copies = lane.window_byte_count <= kMaxCopiedByteCount / 2 ||
-                   sent_at - lane.window_start > 2 * kCopyWindow || keeps_copies;
-    lane.window_start = sent_at;
-    lane.window_byte_count = 0;
-  }
-  lane.window_byte_count += frame_size;
-  keeps_copies &= lane.window_byte_count <= kMaxCopiedByteCount;
-  if (std::exchange(lane.keeps_copies, keeps_copies) != keeps_copies && is_published()) {
-    write_terms(index, lane.grant, /*changes_version=*/false);
   }
 }
 

@@ -26,8 +26,6 @@ class KernelLanes {
   void collect_counts();
   /// Fails every admission that has begun, so that the counts include all that use older fields.
   void restart_admissions();
-  /// Call for each record of the lane. A lane keeps copies of its frames only below a rate.
-  void on_packet_recorded(uint8_t lane, uint32_t frame_size, protocol::Time sent_at);
 
   uint32_t route_count = 0;
 
@@ -35,9 +33,6 @@ class KernelLanes {
   struct Lane {
     LaneGrant grant;
     uint32_t sent_count = 0;
-    bool keeps_copies = true;
-    uint32_t window_byte_count = 0;
-    protocol::Time window_start = protocol::kDistantPast;
   };
 
   /// Writes the terms of `grant`. The frames up to then count for the lane's earlier format.

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <bit>
 
+#include "datapath/adopted/transmit_admission.h"
 #include "datapath/migration/outgoing_routes.h"
 #include "datapath/tables.h"
 #include "wire/udp_port.h"
@@ -12,13 +13,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr protocol::Duration kMaxPollInterval = 40ms;
-constexpr protocol::Duration kBusyPollInterval = 10ms;
-constexpr protocol::Duration kMinPollInterval = 1ms;
+constexpr protocol::Duration kFirstPollDelay = 10ms;
 /// A route without a frame is removed after one or two of these.
 constexpr protocol::Duration kIdleCheckInterval = 5s;
-
-static_assert(PacketRing::kHeadersSize == kRecordedHeadersSize);
 
 uint16_t get_first_source_port(const EngineConfig& config) {
   return wire::kFirstLanePort + config.worker_index * wire::kLaneCount;
@@ -66,6 +63,7 @@ void reset_transmit_tables(TransmitTables& tables, uint64_t ring_key, protocol::
     std::atomic_ref(source.first_source_port).store(0);
   }
   std::atomic_ref(tables.ring.key).store(ring_key);
+  std::atomic_ref(tables.ring.byte_cost_ns).store(PacketRing::kMinByteCostNs);
 }
 
 KernelSender::KernelSender(Context& context, const Uplink& uplink, const Tables& tables)
@@ -174,7 +172,7 @@ KernelSender::Routes::iterator KernelSender::add_route(Vm& source, const Vm& des
   std::atomic_ref(entry->state)
       .store(kRoutePuntIncrement | kRouteValid | lanes.get_index(*shared_) << kRoutePeerShift |
              sender->get_index(*shared_));
-  poll_at_ = std::min(poll_at_, context_.now + kMaxPollInterval);
+  poll_at_ = std::min(poll_at_, context_.now + kFirstPollDelay);
   return routes_.emplace(RouteId{destination.key, source.key.mac}, Route{entry, sender, address})
       .first;
 }
@@ -352,15 +350,9 @@ void KernelSender::run_timers() {
     idle_check_at_ = context_.now + kIdleCheckInterval;
     remove_idle_routes();
   }
-  // The next read comes before a quarter of the ring is full.
-  const uint64_t byte_count = std::exchange(ring_byte_count_, 0);
-  const protocol::Duration elapsed = context_.now - std::exchange(polled_at_, context_.now);
-  const protocol::Duration interval =
-      byte_count == 0 ? kMaxPollInterval
-                      : std::clamp<protocol::Duration>(std::min(elapsed, kMaxPollInterval) *
-                                                           (PacketRing::kSize / 4) / byte_count,
-                                                       kMinPollInterval, kBusyPollInterval);
-  poll_at_ = routes_.empty() ? protocol::kNever : context_.now + interval;
+  poll_at_ = routes_.empty()
+                 ? protocol::kNever
+                 : context_.now + ring_reader_.adapt_to_rate(shared_->ring, context_.now);
 }
 
 void KernelSender::grant_lane(wire::Ipv4Address peer, uint8_t lane, const LaneGrant& grant) {
@@ -386,27 +378,12 @@ void KernelSender::collect_packets() {
   if (shared_ == nullptr) {
     return;
   }
-  ring_byte_count_ += ring_reader_.read_records(
-      shared_->ring, get_first_source_port(context_.config),
-      [&](const PacketRecord& record, wire::Bytes bytes) {
-        const auto lanes = peers_.find(record.peer);
-        Peer* peer = tables_.find_peer(record.peer);
-        if (lanes == peers_.end() || peer == nullptr) {
-          return;
-        }
-        const protocol::Time sent_at{protocol::Duration(record.sent_at_ns)};
-        if (record.segment_count == 1) {
-          lanes->second->on_packet_recorded(record.lane, record.frame_size, sent_at);
-        }
-        peer->on_offloaded_packet({.lane = record.lane,
-                                   .number = record.number,
-                                   .sent_at = sent_at,
-                                   .vni = record.vni,
-                                   .frame_size = record.frame_size,
-                                   .segment_count = record.segment_count,
-                                   .outer_size = record.outer_size,
-                                   .bytes = bytes});
-      });
+  ring_reader_.read_records(shared_->ring, get_first_source_port(context_.config),
+                            [this](wire::Ipv4Address address, const OffloadedPacket& packet) {
+                              if (Peer* peer = tables_.find_peer(address)) {
+                                peer->on_offloaded_packet(packet);
+                              }
+                            });
 }
 
 }  // namespace overlay::datapath

@@ -99,9 +99,6 @@ class KernelSender final : public SendOffload {
   /// The peers of the routes that remove_route() has removed.
   std::vector<wire::Ipv4Address> changed_peers_;
   PacketRingReader ring_reader_;
-  /// The size of the records since `polled_at_`.
-  uint64_t ring_byte_count_ = 0;
-  protocol::Time polled_at_ = protocol::kDistantPast;
   protocol::Time poll_at_ = protocol::kNever;
   protocol::Time idle_check_at_ = protocol::kDistantPast;
 };

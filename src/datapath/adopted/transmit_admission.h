@@ -187,6 +187,22 @@ OVERLAY_SHARED_STEP void finish_punt(RouteBucket& bucket) {
   __sync_fetch_and_add(&bucket.punting_count, -1);
 }
 
+/// Returns how many bytes of an admitted packet to record. A dead path is fenced at once only if
+/// its frames can be sent again, but copies of bulk traffic cost more than that is worth. Two CPUs
+/// can overwrite each other's charge, which only allows more copies.
+OVERLAY_SHARED_STEP uint64_t select_record_size(const PacketRing& ring, TransmitLane& lane,
+                                                uint64_t frame_size, int64_t now_ns) {
+  constexpr int64_t kBurstNs = 10'000'000;
+  if (frame_size <= PacketRing::kHeadersSize) {
+    return frame_size;
+  }
+  const int64_t lead_ns = std::max<int64_t>(lane.copy_time_ns - now_ns, 0);
+  const auto cost_ns = static_cast<int64_t>(frame_size) * ring.byte_cost_ns;
+  lane.copy_time_ns = now_ns + std::min(lead_ns + cost_ns, 2 * kBurstNs);
+  return lead_ns <= kBurstNs && frame_size <= PacketRing::kMaxByteCount ? frame_size
+                                                                        : PacketRing::kHeadersSize;
+}
+
 /// Returns the space for a record with `byte_count` bytes. The caller fills it, and then passes
 /// `position` to commit_record().
 OVERLAY_SHARED_STEP PacketRecord& reserve_record(PacketRing& ring, uint64_t byte_count,

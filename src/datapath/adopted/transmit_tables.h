@@ -17,10 +17,8 @@ struct LaneTerms {
   uint32_t port_index : 4;
   uint32_t format : 1;
   uint32_t is_unleased : 1;
-  /// The records of this lane have whole frames.
-  uint32_t keeps_copies : 1;
   /// Changes after anything that the classifier reads before it admits a frame.
-  uint32_t version : 11;
+  uint32_t version : 12;
 };
 
 inline constexpr int kLaneCountShift = 32;
@@ -29,6 +27,9 @@ struct TransmitLane {
   /// One compare-and-swap admits a packet, counts it and fixes its path.
   uint64_t word;
   int64_t expiry_ns;
+  /// When the lane's bytes up to now would have been sent at the rate that PacketRing::byte_cost_ns
+  /// allows for copies.
+  int64_t copy_time_ns;
 };
 
 /// One worker's lanes to one peer.
@@ -117,10 +118,12 @@ struct PacketRecord {
   uint32_t number;
   uint32_t vni;
   uint32_t frame_size;
+  uint32_t byte_count;
   uint16_t source_port_base;
   uint16_t segment_count;
+  /// The payload of an aggregate's segments.
+  uint16_t segment_size;
   uint16_t outer_size;
-  uint16_t byte_count;
   uint8_t lane;
 };
 
@@ -130,7 +133,9 @@ struct PacketRing {
   static constexpr uint64_t kAlignment = 64;
   /// The bytes of a frame without a copy.
   static constexpr uint64_t kHeadersSize = 128;
-  static constexpr uint64_t kMaxByteCount = 9216 + 64;
+  /// 20 MB/s.
+  static constexpr int64_t kMinByteCostNs = 50;
+  static constexpr uint64_t kMaxByteCount = (64 << 10) + 64;
 
   static constexpr uint64_t get_record_size(uint64_t byte_count) {
     return (sizeof(PacketRecord) + byte_count + kAlignment - 1) & ~(kAlignment - 1);
@@ -139,6 +144,8 @@ struct PacketRing {
   alignas(64) uint64_t end_position;
   /// Random, so that no guest's bytes pass as a record.
   uint64_t key;
+  /// A lane's records have whole frames while it sends less than a byte in this time.
+  int64_t byte_cost_ns;
   /// A record that begins before kSize continues past it.
   alignas(64) uint8_t bytes[kSize + sizeof(PacketRecord) + kMaxByteCount];
 };

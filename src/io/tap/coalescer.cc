@@ -1,10 +1,11 @@
 #include "io/tap/coalescer.h"
 
-#include "io/tap/ip_size.h"
+#include "wire/ip_size.h"
 
 namespace overlay::io::tap {
 namespace {
 
+using namespace wire::offload;
 using wire::load_big_endian;
 using wire::store_big_endian;
 using Headers = decltype(CoalescedPacket::headers);

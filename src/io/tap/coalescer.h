@@ -3,8 +3,8 @@
 #include <array>
 #include <span>
 
-#include "io/tap/offload_header.h"
 #include "wire/headers.h"
+#include "wire/offload_header.h"
 
 namespace overlay::io::tap {
 
@@ -13,7 +13,7 @@ namespace overlay::io::tap {
 struct CoalescedPacket {
   static constexpr size_t kMaxHeadersSize = wire::kEthernetHeaderSize + wire::kIpv6HeaderSize + 60;
 
-  OffloadHeader offload;
+  wire::offload::OffloadHeader offload;
   std::array<uint8_t, kMaxHeadersSize> headers;
 };
 

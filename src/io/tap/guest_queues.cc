@@ -17,8 +17,8 @@
 #include <fstream>
 
 #include "io/interface_request.h"
-#include "io/tap/segmenter.h"
 #include "wire/headers.h"
+#include "wire/segmenter.h"
 
 namespace overlay::io::tap {
 namespace {
@@ -87,13 +87,14 @@ ssize_t read_packet(const common::FileDescriptor& queue, const iovec& vector) {
              : size;
 }
 
-void append_frames(const OffloadHeader& header, wire::MutableBytes packet,
+void append_frames(const wire::offload::OffloadHeader& header, wire::MutableBytes packet,
                    std::vector<datapath::OwnedFrame>& frames) {
-  if (header.segmentation_type == kSegmentationNone) {
-    if (complete_checksum(header, packet)) {
+  if (header.segmentation_type == wire::offload::kSegmentationNone) {
+    if (wire::offload::complete_checksum(header, packet)) {
       frames.emplace_back(packet.begin(), packet.end());
     }
-  } else if (const std::optional<Segmenter> segmenter = Segmenter::parse_packet(header, packet)) {
+  } else if (const std::optional<wire::offload::Segmenter> segmenter =
+                 wire::offload::Segmenter::parse_packet(header, packet)) {
     datapath::OwnedFrame segment(packet.size());
     for (size_t index = 0; index < segmenter->get_segment_count(); ++index) {
       const wire::Bytes frame(segment.data(), segmenter->write_segment(index, segment.data()));
@@ -176,7 +177,7 @@ std::vector<datapath::OwnedFrame> GuestQueues::read_frames(uint64_t& invalid_cou
       if (size < static_cast<ssize_t>(header_size + wire::kEthernetHeaderSize)) {
         break;
       }
-      OffloadHeader header;
+      wire::offload::OffloadHeader header;
       std::memcpy(&header, buffer.data(), std::min(header_size, sizeof header));
       const size_t frame_count = frames.size();
       append_frames(header, std::span(buffer).subspan(header_size, size - header_size), frames);

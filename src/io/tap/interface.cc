@@ -13,7 +13,7 @@
 #include "common/system_error.h"
 #include "io/interface_request.h"
 #include "io/netlink.h"
-#include "io/tap/offload_header.h"
+#include "wire/offload_header.h"
 
 namespace overlay::io::tap {
 namespace {
@@ -79,7 +79,7 @@ OpenDevice attach_to_device(const std::string& name, bool has_qdisc) {
   };
   request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
   control_device(TUNSETIFF, &request);
-  const int header_size = sizeof(OffloadHeader);
+  const int header_size = sizeof(wire::offload::OffloadHeader);
   control_device(TUNSETVNETHDRSZ, &header_size);
   control_device(TUNSETOFFLOAD, 0UL | TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN);
   if (is_new) {

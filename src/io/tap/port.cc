@@ -14,14 +14,15 @@
 #include "io/tap/fragment_buffer.h"
 #include "io/tap/guest_queues.h"
 #include "io/tap/interface.h"
-#include "io/tap/segmenter.h"
 #include "io/tap/stack_isolation.h"
 #include "wire/headers.h"
+#include "wire/segmenter.h"
 
 namespace overlay::io {
 namespace {
 
-using tap::OffloadHeader;
+namespace offload = wire::offload;
+using offload::OffloadHeader;
 
 /// A 64 KiB IP packet with its offload and link headers.
 constexpr size_t kMaxPacketSize = sizeof(OffloadHeader) + datapath::kMaxGuestFrameSize;
@@ -134,7 +135,7 @@ class TapPort final : public Port {
   Mapping buffer_ = map_private_memory(kBufferSize);
 
   /// Set while `segmented_packet_`, which lies in `buffer_`, has segments left.
-  std::optional<tap::Segmenter> segmenter_;
+  std::optional<offload::Segmenter> segmenter_;
   wire::Bytes segmented_packet_;
   size_t segment_index_ = 0;
 
@@ -194,11 +195,11 @@ wire::Bytes TapPort::accept_packet(wire::MutableBytes packet) {
       ++host_frame_count_;
       return {};
     }
-    if (header.segmentation_type != tap::kSegmentationNone) {
-      segmenter_ = tap::Segmenter::parse_packet(header, frame);
+    if (header.segmentation_type != offload::kSegmentationNone) {
+      segmenter_ = offload::Segmenter::parse_packet(header, frame);
       segmented_packet_ = packet;
       segment_index_ = 0;
-    } else if (tap::complete_checksum(header, frame)) {
+    } else if (offload::complete_checksum(header, frame)) {
       return frame;
     }
   }

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
-namespace overlay::io::tap {
+namespace overlay::wire::offload {
 
 /// struct virtio_net_hdr, which precedes each packet on a TAP device with IFF_VNET_HDR.
 struct OffloadHeader {
@@ -42,4 +42,4 @@ inline constexpr uint8_t kTcpPush = 0x08;
 inline constexpr uint8_t kTcpAck = 0x10;
 inline constexpr uint8_t kTcpWindowReduced = 0x80;
 
-}  // namespace overlay::io::tap
+}  // namespace overlay::wire::offload

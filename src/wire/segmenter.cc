@@ -1,15 +1,13 @@
-#include "io/tap/segmenter.h"
+#include "wire/segmenter.h"
 
-#include "io/copy.h"
-#include "io/tap/ip_size.h"
+#include <cstring>
+
 #include "wire/headers.h"
+#include "wire/ip_size.h"
 
-namespace overlay::io::tap {
+namespace overlay::wire::offload {
 
-using wire::load_big_endian;
-using wire::store_big_endian;
-
-bool complete_checksum(const OffloadHeader& header, wire::MutableBytes frame) {
+bool complete_checksum(const OffloadHeader& header, MutableBytes frame) {
   if ((header.flags & kNeedsChecksum) == 0) {
     return true;
   }
@@ -18,34 +16,32 @@ bool complete_checksum(const OffloadHeader& header, wire::MutableBytes frame) {
     return false;
   }
   // 0xFFFF in place of 0 is required for UDP and equivalent for TCP.
-  store_big_endian(
-      frame.data() + field_offset,
-      wire::finish_udp_checksum(wire::Checksum().add_bytes(frame.subspan(header.checksum_start))));
+  store_big_endian(frame.data() + field_offset,
+                   finish_udp_checksum(Checksum().add_bytes(frame.subspan(header.checksum_start))));
   return true;
 }
 
-std::optional<Segmenter> Segmenter::parse_packet(const OffloadHeader& header, wire::Bytes frame) {
+std::optional<Segmenter> Segmenter::parse_packet(const OffloadHeader& header, Bytes frame) {
   const uint8_t type = header.segmentation_type & ~kSegmentationEcn;
   const bool is_udp = type == kSegmentationUdp;
-  const size_t min_transport_size = is_udp ? wire::kUdpHeaderSize : kTcpHeaderSize;
+  const size_t min_transport_size = is_udp ? kUdpHeaderSize : kTcpHeaderSize;
   if ((type != kSegmentationTcpIpv4 && type != kSegmentationTcpIpv6 && !is_udp) ||
       (header.flags & kNeedsChecksum) == 0 || header.segment_size == 0 ||
       header.checksum_start + min_transport_size > frame.size()) {
     return std::nullopt;
   }
-  const wire::LinkHeader link = wire::parse_link_header(frame);
+  const LinkHeader link = parse_link_header(frame);
   Segmenter segmenter;
   segmenter.is_udp_ = is_udp;
-  segmenter.is_ipv4_ =
-      is_udp ? link.ether_type == wire::kEtherTypeIpv4 : type == kSegmentationTcpIpv4;
+  segmenter.is_ipv4_ = is_udp ? link.ether_type == kEtherTypeIpv4 : type == kSegmentationTcpIpv4;
   segmenter.ip_offset_ = link.size;
   segmenter.tcp_offset_ = header.checksum_start;
   segmenter.segment_size_ = header.segment_size;
-  const size_t min_ip_size = segmenter.is_ipv4_ ? wire::kIpv4HeaderSize : wire::kIpv6HeaderSize;
-  const size_t tcp_size = is_udp ? wire::kUdpHeaderSize
-                                 : (frame[header.checksum_start + kTcpDataOffsetOffset] >> 4) * 4;
+  const size_t min_ip_size = segmenter.is_ipv4_ ? kIpv4HeaderSize : kIpv6HeaderSize;
+  const size_t tcp_size =
+      is_udp ? kUdpHeaderSize : (frame[header.checksum_start + kTcpDataOffsetOffset] >> 4) * 4;
   const size_t headers_size = header.checksum_start + tcp_size;
-  if (link.ether_type != (segmenter.is_ipv4_ ? wire::kEtherTypeIpv4 : wire::kEtherTypeIpv6) ||
+  if (link.ether_type != (segmenter.is_ipv4_ ? kEtherTypeIpv4 : kEtherTypeIpv6) ||
       link.size + min_ip_size > header.checksum_start || tcp_size < min_transport_size ||
       headers_size >= frame.size()) {
     return std::nullopt;
@@ -57,9 +53,10 @@ std::optional<Segmenter> Segmenter::parse_packet(const OffloadHeader& header, wi
 
 size_t Segmenter::write_segment(size_t segment_index, uint8_t* output) const {
   const size_t offset = segment_index * segment_size_;
-  const wire::Bytes payload =
-      payload_.subspan(offset, std::min(segment_size_, payload_.size() - offset));
-  const size_t frame_size = copy_bytes(copy_bytes(output, headers_), payload) - output;
+  const Bytes payload = payload_.subspan(offset, std::min(segment_size_, payload_.size() - offset));
+  std::memcpy(output, headers_.data(), headers_.size());
+  std::memcpy(output + headers_.size(), payload.data(), payload.size());
+  const size_t frame_size = headers_.size() + payload.size();
 
   uint8_t* ip = output + ip_offset_;
   if (is_ipv4_) {
@@ -85,15 +82,14 @@ size_t Segmenter::write_segment(size_t segment_index, uint8_t* output) const {
   }
   // The checksum field holds the pseudo-header's sum with the whole packet's length. Adding the
   // complement of that length removes it.
-  const wire::Checksum checksum =
-      wire::Checksum()
-          .add_word(~static_cast<uint32_t>(tcp_header_size + payload_.size()))
-          .add_word(tcp_header_size + payload.size())
-          .add_bytes({tcp, tcp_header_size})
-          .add_bytes(payload);
+  const Checksum checksum = Checksum()
+                                .add_word(~static_cast<uint32_t>(tcp_header_size + payload_.size()))
+                                .add_word(tcp_header_size + payload.size())
+                                .add_bytes({tcp, tcp_header_size})
+                                .add_bytes(payload);
   store_big_endian(tcp + (is_udp_ ? kUdpChecksumOffset : kTcpChecksumOffset),
-                   is_udp_ ? wire::finish_udp_checksum(checksum) : checksum.finish());
+                   is_udp_ ? finish_udp_checksum(checksum) : checksum.finish());
   return frame_size;
 }
 
-}  // namespace overlay::io::tap
+}  // namespace overlay::wire::offload

@@ -2,19 +2,19 @@
 
 #include <optional>
 
-#include "io/tap/offload_header.h"
 #include "wire/bytes.h"
+#include "wire/offload_header.h"
 
-namespace overlay::io::tap {
+namespace overlay::wire::offload {
 
 /// Finishes the checksum that `header` asks for, if any. Returns false if it is outside `frame`.
-bool complete_checksum(const OffloadHeader& header, wire::MutableBytes frame);
+bool complete_checksum(const OffloadHeader& header, MutableBytes frame);
 
 /// Splits a TCP or UDP packet into checksummed frames, as a NIC with segmentation offload does.
 class Segmenter {
  public:
   /// Empty unless `frame` is a TCP or UDP packet that agrees with `header`.
-  static std::optional<Segmenter> parse_packet(const OffloadHeader& header, wire::Bytes frame);
+  static std::optional<Segmenter> parse_packet(const OffloadHeader& header, Bytes frame);
 
   size_t get_segment_count() const { return (payload_.size() + segment_size_ - 1) / segment_size_; }
   /// Returns the size of the frame.
@@ -23,8 +23,8 @@ class Segmenter {
  private:
   Segmenter() = default;
 
-  wire::Bytes headers_;
-  wire::Bytes payload_;
+  Bytes headers_;
+  Bytes payload_;
   size_t ip_offset_ = 0;
   /// Of the TCP or UDP header.
   size_t tcp_offset_ = 0;
@@ -33,4 +33,4 @@ class Segmenter {
   bool is_udp_ = false;
 };
 
-}  // namespace overlay::io::tap
+}  // namespace overlay::wire::offload
