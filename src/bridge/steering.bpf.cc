@@ -16,6 +16,20 @@
 using namespace overlay::bridge;
 using namespace overlay::bridge::bpf;
 
+// The verifier checks a global function once, whatever leads to its call, and each has its own
+// stack frame. The frames of a chain of calls must together fit in 512 bytes.
+
+extern "C" [[gnu::noinline]] int overlay_guest_ingress(__sk_buff* skb, uint32_t slot_index,
+                                                       uint32_t vni) {
+  State* state = find_value(state_map, 0);
+  return state != nullptr ? receive_from_guest(skb, *state, {kRoleGuest, slot_index, vni}) : kDrop;
+}
+
+extern "C" [[gnu::noinline]] int overlay_deliver_frame(__sk_buff* skb, uint32_t vni) {
+  State* state = find_value(state_map, 0);
+  return state != nullptr ? deliver_admitted_frame(skb, *state, vni) : kDrop;
+}
+
 extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
   State* state = find_value(state_map, 0);
   const SteeringDevice* device = find_value(device_map, skb->ifindex);
@@ -27,12 +41,12 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       readdress_group_packet(skb, *state);
       return receive_from_uplink(skb, *state, *device);
     case kRoleGuest:
-      return receive_from_guest(skb, *state, *device);
+      return overlay_guest_ingress(skb, device->slot, device->vni);
     case kRoleRelay:
       return receive_from_relay(skb, *state, *device);
     case kRoleTunnel:
       if (get_admitted_verdict(skb) != 0) {
-        return deliver_admitted_frame(skb, *state, *device);
+        return overlay_deliver_frame(skb, device->vni);
       }
       if (has_detour_address(skb)) {
         return finish_detour(skb, *state, *device);

@@ -52,6 +52,7 @@ class DataPlane {
   PortTable& get_ports() { return ports_; }
   datapath::ReceiveQueues& get_receive_queues() const { return shared_state_->receive_queues; }
   datapath::AddressOwners& get_address_owners() const { return shared_state_->address_owners; }
+  datapath::SharedState& get_shared_state() const { return *shared_state_; }
 
   /// Gives the engines `changes`, and makes the ports match `tables`, which includes the changes.
   /// Without changes, it retries ports that could not be created.

@@ -171,7 +171,7 @@ void Peer::on_batch_sent() {
     on_lane_sent(lane, protocol::get_format(admissions_[lane].path), context_.now);
   });
   if (context_.send_offload != nullptr && offload_poll_at_ == kNever &&
-      (session_.is_unleased() || supports_path_counts_)) {
+      (session_.is_unleased() || accepts_offload_)) {
     offload_poll_at_ = context_.now;
     schedule_.timers.emplace(offload_poll_at_, address_);
   }
@@ -397,7 +397,7 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   notice_count_ = 0;
   session_.on_owner_report(reply.is_unmanaged);
   supports_loss_repair_ = wire::has_capability(reply.capabilities, wire::Capability::kLossRepair);
-  supports_path_counts_ = wire::has_capability(reply.capabilities, wire::Capability::kPathCounts);
+  accepts_offload_ = wire::has_capability(reply.capabilities, wire::Capability::kOffloadedPackets);
   if (!supports_loss_repair_) {
     repair_sender_.reset();
   }

@@ -385,7 +385,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   std::unique_ptr<OffloadedLanes> offloaded_lanes_;
   /// By the peer's latest lease reply.
   bool supports_loss_repair_ = false;
-  bool supports_path_counts_ = false;
+  bool accepts_offload_ = false;
   bool may_be_unmanaged_ = false;
   protocol::InboundPeer inbound_;
 

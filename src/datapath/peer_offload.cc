@@ -23,7 +23,7 @@ bool Peer::has_recent_traffic() const {
 
 void Peer::update_grants() {
   if (context_.send_offload == nullptr || !has_recent_traffic() || is_delayed(context_.now) ||
-      !(session_.is_unleased() || supports_path_counts_)) {
+      !(session_.is_unleased() || accepts_offload_)) {
     revoke_offloaded_lanes();
     return;
   }

@@ -32,7 +32,7 @@ void Peer::save(state::Peer& saved, HeldFrameCodec& codec) const {
   inbound_.save(saved);
   saved.set_accepts_aliases(accepts_aliases_);
   saved.set_supports_loss_repair(supports_loss_repair_);
-  saved.set_supports_path_counts(supports_path_counts_);
+  saved.set_accepts_offload(accepts_offload_);
   if (repair_sender_ != nullptr) {
     repair_sender_->save(*saved.mutable_repair_sender(), codec);
   }
@@ -62,7 +62,7 @@ void Peer::restore(const state::Peer& saved, HeldFrameCodec& codec) {
   inbound_.restore(saved, context_.now);
   accepts_aliases_ = saved.accepts_aliases();
   supports_loss_repair_ = saved.supports_loss_repair();
-  supports_path_counts_ = saved.supports_path_counts();
+  accepts_offload_ = saved.accepts_offload();
   if (saved.has_repair_sender()) {
     create_repair_sender();
     repair_sender_->restore(saved.repair_sender(), codec);

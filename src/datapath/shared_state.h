@@ -17,6 +17,8 @@ struct SharedState {
   ReceiveQueues receive_queues;
   SharedMoveState moves;
   AddressOwners address_owners;
+  /// The host's devices still have the programs of release 0.4.0.
+  std::atomic<bool> has_outdated_classifier = false;
   /// By worker: it has read every packet that arrived before this time. It advances in take-overs.
   std::array<std::atomic<protocol::Time>, wire::kMaxWorkerCount> read_times;
 };

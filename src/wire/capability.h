@@ -23,6 +23,9 @@ enum class Capability : uint8_t {
   kAliases = 14,
   /// Obeys Assignment.keeps_new_format and ReachabilityCommand.max_idle_peer_count.
   kNewFormatFallback = 17,
+  /// Takes the packets of a sender's classifier. Behind a virtual link, those can be aggregates or
+  /// have unfinished checksums. Withheld while the host has the classifier of release 0.4.0.
+  kOffloadedPackets = 19,
   // Bits 20 and 21 would make release 0.4.0 write numbers into reserved header bits.
   /// Reads the option of wire/sequence_number.h, and requests missing frames.
   kLossRepair = 22,
@@ -50,6 +53,6 @@ inline constexpr CapabilitySet kLocalCapabilities =
     to_set(Capability::kPathFences) | to_set(Capability::kRoutes) |
     to_set(Capability::kExemptHosts) | to_set(Capability::kEcho) | to_set(Capability::kAliases) |
     to_set(Capability::kLossRepair) | to_set(Capability::kNewFormatFallback) |
-    to_set(Capability::kPathCounts);
+    to_set(Capability::kPathCounts) | to_set(Capability::kOffloadedPackets);
 
 }  // namespace overlay::wire

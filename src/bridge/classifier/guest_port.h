@@ -73,7 +73,7 @@ inline bool may_be_from_host(const __sk_buff* skb, uint32_t vni, const Addresses
 }
 
 /// The source address is checked before the bridge learns it.
-inline int classify_guest_frame(__sk_buff* skb, State& state, const SteeringDevice& device) {
+inline int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& device) {
   Slot* slot = find_value(slot_map, device.slot);
   if (slot == nullptr) {
     return kDrop;
@@ -313,18 +313,3 @@ inline int hold_unattached_port_frame(__sk_buff* skb, State& state, uint32_t vni
 
 }  // namespace overlay::bridge::bpf
 #pragma clang attribute pop
-
-extern "C" [[gnu::noinline]] int overlay_guest_ingress(__sk_buff* skb, uint32_t slot_index,
-                                                       uint32_t vni) {
-  using namespace overlay::bridge;
-  bpf::State* state = find_value(bpf::state_map, 0);
-  return state != nullptr ? bpf::classify_guest_frame(skb, *state, {kRoleGuest, slot_index, vni})
-                          : bpf::kDrop;
-}
-
-namespace overlay::bridge::bpf {
-[[gnu::always_inline]] inline int receive_from_guest(__sk_buff* skb, State&,
-                                                     const SteeringDevice& device) {
-  return overlay_guest_ingress(skb, device.slot, device.vni);
-}
-}  // namespace overlay::bridge::bpf

@@ -80,7 +80,7 @@ inline const SteeringDevice* find_bypassed_tunnel(__sk_buff* skb, const Steering
 }
 
 /// For the ingress of a VXLAN device, if get_admitted_verdict() is not 0.
-inline int finish_admitted_frame(__sk_buff* skb, State& state, const SteeringDevice& tunnel) {
+inline int deliver_admitted_frame(__sk_buff* skb, State& state, uint32_t vni) {
   datapath::ReceiveTables* tables = find_value(receive_map, 0);
   if (tables == nullptr) {
     return kDrop;
@@ -91,7 +91,7 @@ inline int finish_admitted_frame(__sk_buff* skb, State& state, const SteeringDev
   parse_received_frame(skb, 0, frame);
   const uint32_t slot_index = load_once(port.slot) & kSlotMask;
   Slot* slot = find_value(slot_map, slot_index);
-  if (port.mac != frame.destination || port.vni != tunnel.vni || slot == nullptr ||
+  if (port.mac != frame.destination || port.vni != vni || slot == nullptr ||
       slot->mac != frame.destination || slot->tunnel_ifindex != skb->ifindex) {
     return count_drop(state, kNoPort);
   }
@@ -124,18 +124,3 @@ inline int finish_admitted_frame(__sk_buff* skb, State& state, const SteeringDev
 
 }  // namespace overlay::bridge::bpf
 #pragma clang attribute pop
-
-extern "C" [[gnu::noinline]] int overlay_deliver_frame(__sk_buff* skb, uint32_t slot_index,
-                                                       uint32_t vni) {
-  using namespace overlay::bridge;
-  bpf::State* state = find_value(bpf::state_map, 0);
-  return state != nullptr ? bpf::finish_admitted_frame(skb, *state, {kRoleTunnel, slot_index, vni})
-                          : bpf::kDrop;
-}
-
-namespace overlay::bridge::bpf {
-[[gnu::always_inline]] inline int deliver_admitted_frame(__sk_buff* skb, State&,
-                                                         const SteeringDevice& device) {
-  return overlay_deliver_frame(skb, device.slot, device.vni);
-}
-}  // namespace overlay::bridge::bpf

@@ -8,6 +8,9 @@
 
 namespace overlay::daemon {
 
+/// The value of that field of datapath::SharedState, for a process that has no AdoptedPorts yet.
+bool has_outdated_classifier();
+
 class ReceiveLease {
  public:
   ReceiveLease(EventLoop& loop, HostResources& host);

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "daemon/adopted/receive_lease.h"
 #include "daemon/exit_status.h"
 #include "daemon/handover/handover.h"
 #include "daemon/handover/memory_file.h"
@@ -223,6 +224,11 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   const size_t state_size = preparation.state_size();
   HandoverMemory memory(descriptors.take(preparation.memory_descriptor()).get(), state_size);
   HostResources host = import_preparation(dependencies, loop, preparation, descriptors);
+
+  if (const auto* uplink = std::get_if<io::UdpUplinkConfig>(&dependencies.config.uplink.device);
+      uplink != nullptr && uplink->vxlan_receive_port != wire::get_vxlan_port()) {
+    host.data_plane->get_shared_state().has_outdated_classifier = has_outdated_classifier();
+  }
 
   const HeapReserve heap;
   heap.prefault_memory(state_size);
