@@ -20,6 +20,7 @@ from overlay_lab.errors import LabError
 from .cases import Case, Setup, list_cases
 from .frame_rate import measure_frame_rate
 from .linux_guests import measure_round_trip, measure_stall, measure_tcp_streams
+from .overlay_switch import read_counters
 from .trial import Measurement, Settings, Trial
 
 HUGEPAGE_COUNT_PATH = Path("/proc/sys/vm/nr_hugepages")
@@ -109,7 +110,11 @@ async def _run_trial(settings: Settings, setup: Setup, seed: int) -> Measurement
             raise LabError(failure.result())
         if not finished:
             raise LabError(f"the run did not end within {timeout_s:.0f} s")
-        return task.result()
+        run = task.result()
+        if setup.switch != "overlayd" or setup.port != "adopted":
+            return run
+        counters = await read_counters(trial)
+        return dataclasses.replace(run, details={**run.details, **counters})
 
 
 def _format_run(run: Measurement) -> str:
@@ -123,6 +128,11 @@ def _format_run(run: Measurement) -> str:
     notes = [f"{run.fps / 1e6:.3f} M on {run.core_count:.3f} cores"]
     if "bits_per_second" in details:
         notes.append(f"{details['bits_per_second'] / 1e9:.1f} Gbit/s")
+    if "total_delivered" in details:
+        kernel_count = sum(details.get(f"total_kernel_{name}", 0) for name in ("sent", "delivered"))
+        count = sum(details.get(f"total_{name}", 0)
+                    for name in ("sent_vxlan", "sent_geneve", "delivered"))
+        notes.append(f"{kernel_count / count:.1%} on the fast path")
     if "core_latency_ns" in details:
         notes.append(f"{details['core_latency_ns']:.0f} ns from the generator")
     if "loss_free_share" in details:

@@ -1,6 +1,8 @@
 """overlayd, with a real controller and etcd."""
 
+import collections
 import dataclasses
+import json
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -83,6 +85,16 @@ class OverlayFleet:
             + format_table(uplink, "[uplink]"))
         await self.trial.start_service(
             name, [self.trial.get_program("overlayd"), "--config", config_path], namespace)
+
+
+async def read_counters(trial: Trial) -> dict[str, float]:
+    """Returns the nonzero counters of all hosts, summed, under names that begin with `total_`."""
+    totals: collections.Counter[str] = collections.Counter()
+    for path in trial.directory.glob("host*.toml"):
+        status = await trial.run_program(trial.get_program("overlayd"), "--config", path,
+                                         "status", "--json")
+        totals.update(json.loads(status)["counters"])
+    return {f"total_{name}": count for name, count in totals.items() if count}
 
 
 def get_port_settings(setup: Setup, vm: int) -> dict[str, str | None]:

@@ -5,9 +5,6 @@ set_tests_properties(verifier_test PROPERTIES LABELS system)
 include(../harness/fleet_tests.cmake)
 add_fleet_tests(fast_path test_cutover.py)
 add_fleet_tests(fast_path test_path_selection.py)
-add_fleet_tests(fast_path test_debian_kernels.py test_cutover_on_linux_6_1
-  test_cutover_on_linux_6_12 test_devices_of_linux_6_1 test_devices_of_linux_6_12
-  test_verifier_of_linux_6_1 test_verifier_of_linux_6_12)
 
 add_fleet_tests(fast_path test_upgrade.py test_handover_from_the_previous_release)
 set(upgrade_test fast_path_handover_from_the_previous_release)
@@ -15,3 +12,10 @@ set_tests_properties(${upgrade_test} PROPERTIES FIXTURES_REQUIRED previous_relea
 set_property(TEST ${upgrade_test} APPEND PROPERTY LABELS upgrade)
 set_property(TEST ${upgrade_test} APPEND PROPERTY
   ENVIRONMENT PREVIOUS_RELEASE=${PROJECT_BINARY_DIR}/previous-release/bin)
+
+# These download their kernels, so they stay in this machine's network namespace.
+set(pytest_command env PYTHONPATH=${PROJECT_SOURCE_DIR}/tests
+  /usr/bin/python3 -B -m pytest -q -p no:cacheprovider)
+add_lab_tests(fast_path test_debian_kernels.py test_cutover_on_linux_6_1
+  test_cutover_on_linux_6_12 test_devices_of_linux_6_1 test_devices_of_linux_6_12
+  test_verifier_of_linux_6_1 test_verifier_of_linux_6_12)

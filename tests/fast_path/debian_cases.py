@@ -46,8 +46,11 @@ def test_geneve_device_and_tshark_decode_the_packets(fleet):
     assert len(packets) == 200
     for option, malformed, ip, tcp, udp in packets:
         assert (option.replace(":", ""), malformed) == (TAG_OPTION, "")
-        assert set(ip.split(",")) == {good} and (tcp, udp) in (
-            (good, absent), ("", f"{absent},{good}")), (ip, tcp, udp)
+        outer_udp, _, inner_udp = udp.partition(",")
+        assert set(ip.split(",")) == {good} and outer_udp in (absent, good), (ip, udp)
+        assert tcp + inner_udp == good, (tcp, udp)
+    # Only overlayd's own packets have an outer checksum.
+    assert sum(packet[-1].startswith(absent) for packet in packets) > 100
     frames = read_fields("geneve0", f"ether src {first.mac} and (tcp or udp)", "eth.type",
                          *statuses)
     assert {frame[0] for frame in frames} == {"0x0800", "0x86dd"}
