@@ -27,7 +27,7 @@ build: configure
 demo: configure
 	scripts/install-dependencies lab
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target $$(scripts/list-targets $(BUILD_DIRECTORY) programs)
-	$(BUILD_DIRECTORY)/bin/overlay-lab run scenarios/demo.toml
+	$(BUILD_DIRECTORY)/bin/overlay-lab run scenarios/cutover.toml
 
 test: build
 	scripts/install-dependencies lab test

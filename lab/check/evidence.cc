@@ -278,6 +278,9 @@ uint32_t Evidence::find_host(uint32_t address) const {
 void shorten_outages(const Plan& plan, const Evidence& evidence, History& history) {
   for (const Channel& channel : plan.channels) {
     for (const Track& track : evidence.channels[channel.index].tracks) {
+      if (history.may_be_unmanaged(track.source_host, {})) {
+        continue;
+      }
       for (Outage& outage : history.hosts[track.source_host].outages) {
         if (track.outcome != WireOutcome::kDelivered || outage.interval.start < evidence.origin) {
           continue;

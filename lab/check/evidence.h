@@ -173,7 +173,8 @@ struct Run {
   const Evidence& evidence;
 };
 
-/// A host is live once it carries a tenant frame, so such a frame ends its outage.
+/// A host is live once it carries a tenant frame, so such a frame ends its outage. That does not
+/// hold for a host that starts on kernel VXLAN, whose kernel forwards while overlayd is down.
 void shorten_outages(const Plan& plan, const Evidence& evidence, History& history);
 
 }  // namespace overlay::check

@@ -23,7 +23,7 @@ function(add_scenario_test name)
 endfunction()
 
 foreach(name contract-with-blocked-port rollback-with-blocked-port exempt-gateway
-    demo faults upgrade adopt adopt-two-hosts control-faults restore-barriers tenants vlan-ecn
+    cutover demo faults upgrade adopt adopt-two-hosts control-faults restore-barriers tenants vlan-ecn
     evacuate move-beside-unmanaged-sender move-paused-bystander dead-paths adopted-tenants lease-release preflight)
   add_scenario_test(${name})
 endforeach()
