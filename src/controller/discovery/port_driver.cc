@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 
 /// Keeps a batch and its audit events within one request to etcd.
 constexpr size_t kMaxBatchSize = 256;
+/// Bounds the work for one host. Its later reports list the other ports.
+constexpr size_t kMaxReportSize = 8192;
 /// Longer than a restart of an agent, its change to another replica, and the libvirt hook's wait.
 constexpr auto kHostLossTimeout = 15s;
 /// A standing claim is checked on every tick. After a longer gap, as in a pause of this replica or
@@ -115,7 +117,9 @@ void PortDriver::add_reports(std::vector<Report> reports) {
     }
     agent.ports.clear();
     for (schema::ReportedPort& port : *report.report.mutable_ports()) {
-      agent.ports.push_back({std::move(port)});
+      if (agent.ports.size() < kMaxReportSize) {
+        agent.ports.push_back({std::move(port)});
+      }
     }
     has_new_report_ = true;
   }
