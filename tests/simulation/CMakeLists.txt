@@ -107,6 +107,6 @@ endforeach()
 add_safeguard_test(cold-broadcast-discard "P6 duplicated" --faults cold-move,controller-lag)
 add_safeguard_test(grant-pruning "P6 lost" --faults move,cold-move)
 add_safeguard_test(rename-keeps-placement "P6 lost" --faults move,rename,delay)
-add_safeguard_test(removal-release "P3 reordered" --faults move,remove)
+add_safeguard_test(removal-release "P3 reordered" --faults move,remove,re-add,pause)
 add_simulation_test(default_resend_without_lane-pause --disable lane-pause --expect "P6 lost"
   --count 200 --check-resend --loss-repair 0 --faults stage,partition)
