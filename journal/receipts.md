@@ -1,5 +1,7 @@
 # Which large frames were lost
 
+[Counts](path-counts.md) have since replaced the digests and the pattern search.
+
 ## Problem
 
 When a path's MTU falls silently, the frames already sent must still get their signals (P5). The

@@ -28,7 +28,7 @@ This deleted the repeat on a marker's evidence, and the tracking of each pair's 
 
 - A busy pair uses 15 ports instead of 16, and one port for up to 2 s after an outage.
 - A repeat takes one more round trip, and another if the new path must be measured.
-- If a second outage of a busy pair ends within 2 s of the start of the first, no port is left. What it dropped is given up, because all traffic would otherwise wait.
+- If a second outage of a busy pair ends within 2 s of the start of the first, no port is left. What it dropped was first given up, and the pair now [waits](bugs/dead-spare-port-loses-outage.md).
 - Losses without an outage quarantine at most four ports, and repeat a frame once. Further ones are left to the guests.
 
 ## Results

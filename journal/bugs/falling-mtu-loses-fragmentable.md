@@ -18,3 +18,12 @@ That wait has remained without the segments, so those three changes are worth an
 
 **Since 0.5.0:** by default no frame has a number, and segments no longer exist. The script's datagram is a drop in the middle of a stream, which no repeat can put back in order.
 One that nothing has overtaken is fenced at once, and sent again in fragments.
+
+**With counts, still open.** The small datagram is delivered before any report can reach the sender, so a fix has to act before the loss. These were considered, and none was built:
+
+| Option | Cost |
+|---|---|
+| Smaller frames wait until a large one without DF is acknowledged | One round trip for the last fragment of each datagram, and for all other tenants on the path. A stream of fragmented datagrams would send one in each round trip |
+| The same, only on an idle path | It passes the script, but not a busy pair, and a classifier would have to punt these frames |
+| A probe before each such frame | Four control packets for each, and the MTU can still fall between the two |
+| Always fragment them to 1,200 bytes | It changes frames that fit |
