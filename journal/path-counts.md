@@ -25,7 +25,7 @@ The speed of the userspace path was not measured before and after.
 
 ## Equal frames
 
-The digest had told equal frames apart for free. Three rules replace it, each added for a test that failed:
+The digest had told equal frames apart for free. Three rules replace it, each for an existing test:
 
 - Frames that differ only behind byte 128 (`resend-skips-equal-prefix`). The receiver hashes a frame's body if its headers equal those of the frame before it. Real traffic has none such.
 - A lost frame before a run of equal ones moves the count onto the wrong one. The receiver therefore counts the run. The first version was a flag "the ring has been uniform since it was last empty",

@@ -1,4 +1,4 @@
-"""Dead paths, outages and a falling MTU between adopted hosts, whose classifiers do the counting."""
+"""Dead paths, outages and a falling MTU between adopted hosts, whose classifiers count frames."""
 
 import os
 import re
