@@ -33,8 +33,9 @@ constexpr size_t kMaxUrgentMemberCount = 128;
 /// sender's rate to other changes (journal/control-plane-scale.md).
 constexpr size_t kMaxUnpacedSessionCount = 600;
 constexpr Clock::duration kBulkRoundDuration = std::chrono::milliseconds(500);
-/// The turns that a round may make up after the decision thread has waited for etcd.
-constexpr Clock::duration kMaxBulkCredit = std::chrono::milliseconds(100);
+/// The turns that a round makes up after the decision thread has waited for etcd. That answer queues
+/// behind the hosts' replies, so an overloaded replica slows its rounds, and not the other changes.
+constexpr Clock::duration kMaxBulkCredit = std::chrono::milliseconds(10);
 
 const grpc::Status kReplacedStatus(grpc::ABORTED, "the host was removed or has joined again");
 
