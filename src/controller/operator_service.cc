@@ -25,6 +25,7 @@ using inventory::RequestError;
 
 constexpr auto kMaxWaitTime = 5000ms;
 constexpr auto kWaitPollInterval = 4ms;
+constexpr int kWaitPauseFactor = 8;
 constexpr auto kTelemetryPollInterval = 200ms;
 /// The heartbeats that show a rejoin, or that vouch for the store, take this much longer.
 constexpr auto kConfirmationMargin = 3s;
@@ -241,6 +242,7 @@ grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::Wait
     std::shared_ptr<const Presence> presence;
     uint64_t sequence = 0;
     while (true) {
+      const Clock::time_point start_time = Clock::now();
       replica_.read_state([&](const FleetState& state) {
         auto current_presence = replica_.get_directory().get_presence();
         if (current_presence != presence || state.position.sequence != sequence ||
@@ -251,6 +253,9 @@ grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::Wait
                                             replica_.get_directory().get_path_check(), resolved);
         }
       });
+      // A commit waits for every reader of the state, and an evaluation grows with the fleet.
+      const auto pause = std::clamp<Clock::duration>(kWaitPauseFactor * (Clock::now() - start_time),
+                                                     kWaitPollInterval, kTelemetryPollInterval);
       const bool tests_formats = response->is_done() && request->needs_open_formats();
       if (tests_formats) {
         require_open_formats(replica_, *response);
@@ -263,7 +268,7 @@ grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::Wait
         }
         return;
       }
-      std::this_thread::sleep_for(tests_formats ? kTelemetryPollInterval : kWaitPollInterval);
+      std::this_thread::sleep_for(tests_formats ? kTelemetryPollInterval : pause);
     }
   };
   return find_host_client(replica_, *context) ? run_call([&] { wait({}); })

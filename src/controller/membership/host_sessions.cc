@@ -33,8 +33,9 @@ constexpr size_t kMaxUrgentMemberCount = 128;
 /// sender's rate to other changes (journal/control-plane-scale.md).
 constexpr size_t kMaxUnpacedSessionCount = 600;
 constexpr Clock::duration kBulkRoundDuration = std::chrono::milliseconds(500);
-/// The turns that a round makes up after the decision thread has waited for etcd. That answer queues
-/// behind the hosts' replies, so an overloaded replica slows its rounds, and not the other changes.
+/// The turns that a round makes up after the decision thread has waited for etcd. That answer
+/// queues behind the hosts' replies, so an overloaded replica slows its rounds, and not the other
+/// changes.
 constexpr Clock::duration kMaxBulkCredit = std::chrono::milliseconds(10);
 
 const grpc::Status kReplacedStatus(grpc::ABORTED, "the host was removed or has joined again");
@@ -251,13 +252,16 @@ void HostSessions::decide_reports(Decision& decision) const {
   }
   for (const std::string& name : unconfirmed_hosts_) {
     const auto entry = sessions_.find(name);
-    if (entry == sessions_.end() ||
-        !is_current_process(decision.state, entry->second.stream->get_hello())) {
+    if (entry == sessions_.end()) {
       continue;
     }
     const Session& session = entry->second;
-    const auto host = decision.rollout->hosts.find(name);
-    if (host->second.needs_readback) {
+    const protocol::HostRollout& host = decision.rollout->hosts.at(name);
+    if ((!host.needs_readback && session.status.confirmed_assignment().epoch() != host.epoch) ||
+        !is_current_process(decision.state, session.stream->get_hello())) {
+      continue;
+    }
+    if (host.needs_readback) {
       // Its Hello was already compared with this store, and everything since came from it.
       try {
         join_rollout(session.stream->get_hello(), std::nullopt, decision);
