@@ -19,6 +19,12 @@ using namespace overlay::bridge::bpf;
 // The verifier checks a global function once, whatever leads to its call, and each has its own
 // stack frame. The frames of a chain of calls must together fit in 512 bytes.
 
+extern "C" [[gnu::noinline]] int overlay_bypass_bridge(__sk_buff* skb, uint32_t slot_index,
+                                                       uint32_t vni) {
+  State* state = find_value(state_map, 0);
+  return state != nullptr ? bypass_bridge(skb, *state, slot_index, vni) : kDrop;
+}
+
 extern "C" [[gnu::noinline]] int overlay_guest_ingress(__sk_buff* skb, uint32_t slot_index,
                                                        uint32_t vni) {
   State* state = find_value(state_map, 0);
@@ -40,8 +46,10 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
     case kRoleUplink:
       readdress_group_packet(skb, *state);
       return receive_from_uplink(skb, *state, *device);
-    case kRoleGuest:
-      return overlay_guest_ingress(skb, device->slot, device->vni);
+    case kRoleGuest: {
+      const int action = overlay_bypass_bridge(skb, device->slot, device->vni);
+      return action != kContinue ? action : overlay_guest_ingress(skb, device->slot, device->vni);
+    }
     case kRoleRelay:
       return receive_from_relay(skb, *state, *device);
     case kRoleTunnel:

@@ -637,6 +637,11 @@ Time Peer::send_requests() {
                                          demand.holding_lanes != 0 || needs_route_search(), *this));
 }
 
+bool Peer::can_admit_frames(uint8_t lane) const {
+  return session_.get_max_tag_count() >= wire::kMaxTagCount &&
+         lanes_.can_send(lane, session_, context_.now);
+}
+
 void Peer::update_admissions() {
   for (wire::Format format : wire::kFormats) {
     renewal_times_[format] = session_.get_renewal_time(format);
@@ -650,10 +655,8 @@ void Peer::update_admissions() {
   if (is_delayed(context_.now)) {
     renewal_times_.fill(protocol::kDistantPast);
   }
-  const bool accepts_all_tags = session_.get_max_tag_count() >= wire::kMaxTagCount;
   for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
-    const bool is_open = accepts_all_tags && !backlog_.has_frames(lane) &&
-                         lanes_.can_send(lane, session_, context_.now);
+    const bool is_open = !backlog_.has_frames(lane) && can_admit_frames(lane);
     admissions_[lane].max_outer_size = is_open ? get_admitted_size(lane) : 0;
   }
   update_grants();

@@ -181,6 +181,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Replaces each held plain broadcast of the network `vni` with a directed copy for each of
   /// `vms`.
   void direct_held_broadcasts(uint32_t vni, std::span<const wire::MacAddress> vms);
+  bool may_hold_frames_of(VmKey source) const { return backlog_.may_hold_frames_of(source); }
   bool has_held_frames() const { return backlog_.get_holding_lanes() != 0; }
   /// Formats whose paths must still be measured before their large frames are settled.
   wire::FormatSet get_unconfirmed_formats() const { return large_frames_.get_measurable_formats(); }
@@ -347,6 +348,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void select_paths();
   protocol::Time send_requests();
   void request_flush(wire::FormatSet formats, protocol::Time time);
+  /// True if the lane may send the frames of flows that it does not hold.
+  bool can_admit_frames(uint8_t lane) const;
   void update_admissions();
   void update_probed_paths();
 

@@ -66,8 +66,7 @@ void Peer::send_on_slow_path(const std::shared_ptr<const Encapsulation>& encapsu
   if (backlog_.has_frames(lane) && !context_.is_uplink_stalled &&
       !backlog_.may_hold_flow(lane, encapsulation->source, flow_hash) &&
       wire::kOuterHeaderSize + header.size + frame.bytes.size() <= get_admitted_size(lane) &&
-      context_.now < renewal_times_[format] && lanes_.can_send(lane, session_, context_.now) &&
-      session_.get_max_tag_count() >= wire::kMaxTagCount) {
+      context_.now < renewal_times_[format] && can_admit_frames(lane)) {
     transmit_frame(lane, encapsulation, header, frame, wire::classify_flow(frame.bytes).ecn);
     return;
   }
@@ -92,7 +91,8 @@ void Peer::hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_i
       backlog_.is_nearly_full() &&
       (may_pause_ || lanes_.get_lane(lane).get_phase() == protocol::Lane::Phase::kHolding ||
        lanes_.get_lane_path(lane).is_fence_postponed(context_.now));
-  close_lane(lane);
+  // The classifier keeps the lane: it sends nothing of this VM pair until the frame has left.
+  admissions_[lane].max_outer_size = 0;
   if (backlog_.add_frame(lane, frame, flow_hash) || must_resume) {
     schedule_now();
   }

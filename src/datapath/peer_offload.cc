@@ -36,7 +36,11 @@ void Peer::update_grants() {
       session_.is_unleased() ? unleased_barrier_.get_probe_time() : protocol::kNever;
   LaneSet closed_lanes = 0;
   for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
-    const Admission admission = admissions_[lane];
+    Admission admission = admissions_[lane];
+    if (protocol::has_lane(get_offloaded_lanes(), lane) && can_admit_frames(lane)) {
+      // One tenant's held frames must not take the lane from the others.
+      admission.max_outer_size = get_admitted_size(lane);
+    }
     if (admission.max_outer_size == 0) {
       closed_lanes |= 1U << lane;
     } else if (may_add_lanes || protocol::has_lane(get_offloaded_lanes(), lane)) {

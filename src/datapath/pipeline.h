@@ -32,7 +32,6 @@ struct SourceTags {
 class Pipeline final : private MoveForwarder {
  public:
   Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer);
-  ~Pipeline() override { kernel_sender.leave_tables(); }
 
   size_t poll_port(LocalPort& port);
   /// Sends the rest of every PartialBroadcast. Call it before tables, ports or moves change.

@@ -95,6 +95,7 @@ class ClassifierTest : public ::testing::TestWithParam<PathCase> {
     slot.ifindex = kLoopbackIfindex;
     slot.relay_ifindex = kRelayIfindex;
     slot.location = bridge::kLocal;
+    slot.is_confirmed = 1;
     modes->port_modes[bridge::kFirstGuestSlot] = bridge::kBypassPath;
     next_hops.set_entry(get_address(1),
                         {.ifindex = kLoopbackIfindex, .mtu = 1600, .family = AF_INET});

@@ -150,6 +150,27 @@ TEST_F(KernelSenderTest, PuntsDelayNoOtherGuest) {
   EXPECT_EQ(other_cpu.sent_count, 1);
 }
 
+TEST_F(KernelSenderTest, HeldFrameKeepsOnlyItsOwnGuestFromTheLane) {
+  TestVm& neighbor = add_adopted_vm(fleet, 0);
+  ClassifierModel other_cpu(fleet, *tables, neighbor);
+  const auto send_from_neighbor = [&] {
+    Buffer frame = sent_frames[0];
+    wire::store_mac(&frame[6], neighbor.mac);
+    other_cpu.send_frame(frame);
+    poll_relay(fleet, neighbor);
+  };
+  open_route();
+  send_from_neighbor();
+  // It waits for a measurement of the path.
+  classifier.send_frame(make_frame(0, 1560));
+  poll_relay(fleet, sender);
+  ASSERT_TRUE(fleet.get_engine(0).has_held_frames());
+  send_from_neighbor();
+  EXPECT_EQ(other_cpu.sent_count, 1);
+  classifier.start_frame(make_frame());
+  EXPECT_EQ(classifier.get_phase(), Phase::kPunting);
+}
+
 TEST_F(KernelSenderTest, RouteStaysBlockedWhileTheUplinkQueuesItsFrames) {
   open_route();
   fleet.get_host(0).congestion_threshold = 0;

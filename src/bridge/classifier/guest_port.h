@@ -72,6 +72,18 @@ inline bool may_be_from_host(const __sk_buff* skb, uint32_t vni, const Addresses
          (load_big_endian<uint64_t>(ip + 8) | load_big_endian<uint64_t>(ip + 16)) == 0;
 }
 
+/// Sends a frame with a route past the bridge. Returns kContinue for any other.
+inline int bypass_bridge(__sk_buff* skb, State& state, uint32_t slot_index, uint32_t vni) {
+  Slot* slot = find_value(slot_map, slot_index);
+  const volatile uint64_t* gate = find_new_port_hold(slot_index);
+  if (slot == nullptr || gate == nullptr || state.owner != kOwnerDaemon ||
+      (*gate & kHoldActive) != 0 || skb->mark == kNewPortMark || slot->is_confirmed == 0 ||
+      !is_bypassing(get_port_mode(slot_index))) {
+    return kContinue;
+  }
+  return transmit_frame(skb, state, vni, *slot, kSentByBypass);
+}
+
 /// The source address is checked before the bridge learns it.
 inline int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice& device) {
   Slot* slot = find_value(slot_map, device.slot);
@@ -122,12 +134,6 @@ inline int receive_from_guest(__sk_buff* skb, State& state, const SteeringDevice
   }
   if (is_link_local_group(addresses.destination)) {
     return kDrop;
-  }
-  if (is_bypassing(get_port_mode(device.slot))) {
-    if (const int action = transmit_frame(skb, state, device.vni, *slot, kSentByBypass);
-        action != kContinue) {
-      return action;
-    }
   }
   copy_if_oversize(skb, device, *slot, addresses);
   return kContinue;

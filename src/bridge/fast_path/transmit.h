@@ -82,8 +82,11 @@ inline int send_on_route(__sk_buff* skb, datapath::TransmitTables& tables,
                          make_totals(frame.segment_count, byte_count));
     return kDrop;
   }
-  OuterHeaders headers;
-  copy_tunnel_header(choice, headers);
+  OuterHeaders* headers = find_value(header_map, 0);
+  if (headers == nullptr) {
+    return kContinue;
+  }
+  copy_tunnel_header(choice, *headers);
   if (!admit_packet(choice, frame.segment_count)) {
     return kContinue;
   }
@@ -93,7 +96,7 @@ inline int send_on_route(__sk_buff* skb, datapath::TransmitTables& tables,
     record_packet(skb, tables.ring, choice, frame, vni, source_port, now_ns);
   }
   if (!encapsulate_packet(skb, tables.settings, choice, frame, source_port, destination_port,
-                          headers)) {
+                          *headers)) {
     return kDrop;
   }
   skb->tc_index = 0;

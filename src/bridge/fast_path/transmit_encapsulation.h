@@ -6,6 +6,23 @@
 #include "bridge/fast_path/inner_frame.h"
 #include "datapath/adopted/transmit_admission.h"
 
+namespace overlay::bridge::bpf {
+
+/// The headers from the outer IP header to the inner Ethernet header.
+struct OuterHeaders {
+  uint32_t padding;
+  uint32_t words[wire::kOuterHeaderSize / 4];
+  /// The Ethernet header follows the tunnel header's last option.
+  alignas(8) uint32_t tunnel[(wire::kMaxTunnelHeaderSize + 16) / 4];
+};
+
+extern "C" {
+/// The stack has no room for it.
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, OuterHeaders, 1, 0> header_map;
+}
+
+}  // namespace overlay::bridge::bpf
+
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
 
@@ -36,19 +53,12 @@ inline uint64_t check_size(uint64_t size, uint64_t max_size) {
   return size + 1;
 }
 
-/// The headers from IP to the tunnel's options, which are aligned.
-struct OuterHeaders {
-  uint32_t padding;
-  uint32_t words[wire::kOuterHeaderSize / 4];
-  uint64_t tunnel[wire::kMaxTunnelHeaderSize / 8];
-};
-
 /// Call before admit_packet(), because the worker may reuse the source's entry right after that.
 inline void copy_tunnel_header(const datapath::LaneChoice& choice, OuterHeaders& headers) {
   const uint64_t* words = choice.source->headers[choice.get_terms().format];
 #pragma unroll
   for (size_t index = 0; index < wire::kMaxTunnelHeaderSize / 8; ++index) {
-    headers.tunnel[index] = words[index];
+    __builtin_memcpy(&headers.tunnel[2 * index], &words[index], 8);
   }
 }
 
@@ -85,9 +95,9 @@ inline bool encapsulate_packet(__sk_buff* skb, const datapath::TransmitSettings&
                                OuterHeaders& headers) {
   using namespace wire;
   const datapath::LaneTerms terms = choice.get_terms();
-  const uint64_t size =
-      check_size(kOuterHeaderSize + choice.header_size, kOuterHeaderSize + kMaxTunnelHeaderSize);
-  if (size == 0 || add_outer_room(skb, size + kEthernetHeaderSize) != 0) {
+  const uint64_t word_count = check_size(choice.header_size / 4, kMaxTunnelHeaderSize / 4);
+  const uint64_t size = kOuterHeaderSize + 4 * word_count + kEthernetHeaderSize;
+  if (word_count == 0 || add_outer_room(skb, size) != 0) {
     return false;
   }
   // Segmentation rewrites both sizes, so an aggregate over 65,535 bytes can have 0 in them.
@@ -114,12 +124,13 @@ inline bool encapsulate_packet(__sk_buff* skb, const datapath::TransmitSettings&
   headers.words[4] = swap_big_endian(choice.peer);
   headers.words[5] = swap_big_endian(uint32_t{source_port} << 16 | destination_port);
   headers.words[6] = swap_big_endian<uint32_t>(((ip_size - kIpv4HeaderSize) & size_mask) << 16);
-  const uint64_t link_header[] = {
-      swap_big_endian(frame.destination << 16 | frame.source >> 32),
-      swap_big_endian(frame.source << 32 | uint64_t{frame.ether_type} << 16)};
+  uint32_t* link_header = headers.tunnel + word_count;
+  link_header[0] = swap_big_endian<uint32_t>(frame.destination >> 16);
+  link_header[1] = swap_big_endian<uint32_t>(frame.destination << 16 | frame.source >> 32);
+  link_header[2] = swap_big_endian<uint32_t>(frame.source);
+  link_header[3] = swap_big_endian(uint32_t{frame.ether_type} << 16);
   return call_helper<BPF_FUNC_skb_store_bytes>(skb, uint32_t{kEthernetHeaderSize}, headers.words,
-                                               size, uint64_t{0}) == 0 &&
-         store_bytes(skb, kEthernetHeaderSize + size, link_header, kEthernetHeaderSize, 0) == 0;
+                                               size, uint64_t{0}) == 0;
 }
 
 }  // namespace overlay::bridge::bpf

@@ -86,13 +86,6 @@ void KernelSender::set_tables(std::shared_ptr<TransmitTables> tables) {
   }
 }
 
-void KernelSender::leave_tables() {
-  routes_.clear();
-  published_peers_.clear();
-  peers_.clear();
-  shared_.reset();
-}
-
 void KernelSender::write_settings() {
   // Every worker writes the same values, because any other may be idle.
   outer_settings_ = wire::get_outer_settings();
@@ -211,7 +204,8 @@ void KernelSender::finish_port_read(LocalPort& port, size_t frame_count) {
   for (const auto& [destination, state] : source.blocked_routes) {
     Route& route = routes_.at({{port.key.vni, destination}, port.key.mac});
     route.is_listed = false;
-    if (uint64_t expected = state; !uplink_.has_queued_packets(route.peer)) {
+    if (uint64_t expected = state; !uplink_.has_queued_packets(route.peer) &&
+                                   !tables_.find_peer(route.peer)->may_hold_frames_of(port.key)) {
       has_new_punt |=
           state == 0 || !std::atomic_ref(route.entry->state)
                              .compare_exchange_strong(expected, state % kRoutePuntIncrement);

@@ -30,8 +30,6 @@ class KernelSender final : public SendOffload {
 
   /// Replaces the earlier tables. Null leaves all frames to the worker.
   void set_tables(std::shared_ptr<TransmitTables> tables);
-  /// Call before the engine is destroyed. The granted lanes stay open for the next process's start.
-  void leave_tables();
   bool is_enabled() const { return shared_ != nullptr; }
 
   /// The worker has passed a frame between the primary addresses of the two VMs to their peer.

@@ -78,6 +78,14 @@ bool Backlog::may_hold_flow(size_t lane, VmKey source, uint32_t flow_hash) const
          (entry->second.sources & get_flow_bit(source, 0)) != 0;
 }
 
+bool Backlog::may_hold_frames_of(VmKey source) const {
+  return group_.frame_count != 0 && std::ranges::any_of(lanes_, [&](const LaneQueues& lane) {
+           const auto entry = lane.networks.find(source.vni);
+           return entry != lane.networks.end() && !entry->second.queue.empty() &&
+                  (entry->second.sources & get_flow_bit(source, 0)) != 0;
+         });
+}
+
 bool Backlog::add_frame(size_t lane, HeldFrame* frame, uint32_t flow_hash) {
   const bool is_first = !has_frames(lane);
   last_added_at_ = context_.now;

@@ -42,6 +42,8 @@ class Backlog {
   protocol::LaneSet get_large_frame_lanes() const { return large_frame_lanes_; }
   /// False if no frame of the flow waits, so that its next one may pass the lane's queues.
   bool may_hold_flow(size_t lane, VmKey source, uint32_t flow_hash) const;
+  /// False if no frame from `source` waits in any lane.
+  bool may_hold_frames_of(VmKey source) const;
 
   /// Returns true if that makes a step due.
   bool add_frame(size_t lane, HeldFrame* frame, uint32_t flow_hash);

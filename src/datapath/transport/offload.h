@@ -50,7 +50,8 @@ class SendOffload {
   virtual ~SendOffload() = default;
 
   /// The worker has given all the lane's earlier frames to the uplink, and holds none. A further
-  /// call renews the grant or changes its size. Only revoke_lane() precedes another path.
+  /// call renews the grant or changes its size. Only revoke_lane() precedes another path. The grant
+  /// stays if the worker holds later frames, so the classifier must not let their VM overtake them.
   virtual void grant_lane(wire::Ipv4Address peer, uint8_t lane, const LaneGrant& grant) = 0;
   /// No packet is admitted after this call, so get_sent_count() is final.
   virtual void revoke_lane(wire::Ipv4Address peer, uint8_t lane) = 0;
