@@ -117,6 +117,8 @@ def test_frames_arrive_while_overlayd_is_killed_and_handed_over(fleet):
     stream = FrameStream(flow.sender, flow.receiver, frames_per_second=2000)
     stream.wait_for_progress()
     host.stop_daemon(signal.SIGKILL)
+    # This punt is lost, and must not take the pair's later frames with it.
+    flow.send_frame(is_punted=True)
     stream.wait_for_progress()
     host.start_daemon()
     stream.wait_for_progress()

@@ -144,6 +144,38 @@ inline int follow_first_fragment(__sk_buff* skb, State& state, const SteeringDev
   return send_to_segmenter(skb, state, detour | device.slot, 1);
 }
 
+inline int punt_packet(__sk_buff* skb, State& state, const TunnelPacket& packet, bool is_run,
+                       uint32_t slot_index) {
+  if (is_run) {
+    punt_datagram_run(skb, packet);
+  }
+  if (is_run || !is_control_message(packet.get_udp())) {
+    record_punt(packet);
+  }
+  const uint32_t packet_count = skb->gso_size != 0 && skb->gso_segs != 0 ? skb->gso_segs : 1;
+  const uint32_t mark = select_segmenter_mark(skb, state, packet, packet_count);
+  record_detour(packet.get_ip(), mark);
+  return mark != 0 ? send_to_segmenter(skb, state, mark | slot_index, packet_count)
+                   : send_to_daemon(skb, state, packet);
+}
+
+}  // namespace overlay::bridge::bpf
+#pragma clang attribute pop
+
+extern "C" [[gnu::noinline]] int overlay_punt_packet(__sk_buff* skb,
+                                                     overlay::bridge::bpf::TunnelHeaders* packet,
+                                                     uint32_t is_run, uint32_t slot_index) {
+  using namespace overlay::bridge::bpf;
+  State* state = find_value(state_map, 0);
+  return state != nullptr && packet != nullptr
+             ? punt_packet(skb, *state, *static_cast<TunnelPacket*>(packet), is_run != 0,
+                           slot_index)
+             : kDrop;
+}
+
+#pragma clang attribute push([[gnu::always_inline]], apply_to = function)
+namespace overlay::bridge::bpf {
+
 inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevice& device) {
   TunnelPacket packet;
   uint8_t* const ip = packet.headers;
@@ -189,19 +221,12 @@ inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevic
     record_detour(ip, 0);
     return send_to_kernel(skb);
   }
-  if (may_be_datagram_run(skb, packet)) {
-    punt_datagram_run(skb, packet);
-  } else if (const int action = overlay_admit_packet(skb, &packet); action != kPunt) {
+  const bool is_run = may_be_datagram_run(skb, packet);
+  if (const int action = is_run ? kPunt : overlay_admit_packet(skb, &packet); action != kPunt) {
     record_detour(ip, 0);
     return action;
   }
-  const uint32_t packet_count = skb->gso_size != 0 && skb->gso_segs != 0 ? skb->gso_segs : 1;
-  const uint32_t mark = select_segmenter_mark(skb, state, packet, packet_count);
-  record_detour(ip, mark);
-  if (mark != 0) {
-    return send_to_segmenter(skb, state, mark | device.slot, packet_count);
-  }
-  return send_to_daemon(skb, state, packet);
+  return overlay_punt_packet(skb, &packet, is_run, device.slot);
 }
 
 }  // namespace overlay::bridge::bpf

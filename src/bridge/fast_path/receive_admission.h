@@ -109,6 +109,26 @@ inline bool is_path_open(datapath::ReceiveTables& tables, datapath::ReceivePeer&
   return true;
 }
 
+inline void record_last_packet(const __sk_buff* skb, const TunnelPacket& packet,
+                               uint32_t segment_count, uint64_t now_ns) {
+  datapath::PathDeliveries* deliveries = find_deliveries(packet);
+  if (deliveries == nullptr) {
+    return;
+  }
+  __sync_fetch_and_add(&deliveries->second_version, 1);
+  constexpr uint64_t kMaxSize = sizeof deliveries->last_headers;
+  const uint32_t frame_size = skb->len - packet.get_frame_offset();
+  uint64_t last_index = (frame_size < kMaxSize ? frame_size : kMaxSize) - 1;
+  asm volatile("" : "+r"(last_index));
+  load_bytes(skb, packet.get_frame_offset(), deliveries->last_headers.data(),
+             last_index % kMaxSize + 1);
+  deliveries->last_frame_size = frame_size;
+  deliveries->last_segment_count = segment_count;
+  deliveries->last_time_ns = now_ns;
+  deliveries->has_later_punt = 0;
+  __sync_fetch_and_add(&deliveries->first_version, 1);
+}
+
 /// Returns the slot of the port's guest if the fast path may deliver to it, or else 0.
 inline uint32_t find_open_slot(datapath::ReceivePort& port, const datapath::EndpointKey& key) {
   const uint32_t* entry = find_value(address_map, {key.mac, key.vni, 0});
@@ -179,15 +199,11 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
   const ReceiveMode mode = get_receive_mode(packet.is_geneve);
   const uint64_t now_ns = get_time_ns();
   uint64_t option_sum = 0;
-  // The record of a path's last frame would lack a VLAN tag, which Linux moves out of the data.
-  const bool is_tagged =
-      frame.ether_type == kEtherTypeVlan || frame.ether_type == kEtherTypeServiceVlan;
   const bool is_admissible =
       source != nullptr && destination->is_open != 0 && mode != kReceiveSlow &&
       state.owner == kOwnerDaemon && now_ns < load_once(tables->expiry_ns) &&
       source->host == packet.get_source() && load_once(peer.address) == packet.get_source() &&
-      !(is_tagged && admission.is_leased) && is_allowed(*source, *destination) &&
-      check_option(skb, packet, *source, option_sum) &&
+      is_allowed(*source, *destination) && check_option(skb, packet, *source, option_sum) &&
       load_once(source->key.mac) == source_key.mac &&
       load_once(source->key.vni) == source_key.vni &&
       load_once(destination->key.mac) == destination_key.mac &&
@@ -195,6 +211,11 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
       is_ordinary_packet(skb, packet, frame, is_parsed) &&
       is_path_open(*tables, peer, admission, now_ns);
   const uint32_t slot_index = is_admissible ? find_open_slot(port, destination_key) : 0;
+  if (slot_index != 0 && has_outstanding_punts(group) &&
+      overlay_has_socket(skb, state.host_address,
+                         packet.is_geneve ? kGeneveUdpPort : state.receive_port) == 0) {
+    group.punted_counts = {};
+  }
   if (slot_index == 0 || has_outstanding_punts(group)) {
     if (slot_index != 0 && load_once(group.is_overloaded) != 0) {
       count_for_port(port, datapath::kKernelOverloadDrops, frame.segment_count);
@@ -204,6 +225,7 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
     mark_punt(skb, *tables, packet, admission.period, /*is_follower=*/slot_index != 0);
     return kPunt;
   }
+  record_last_packet(skb, packet, frame.segment_count, now_ns);
   if (mode == kReceiveDirect && is_parsed && get_port_mode(slot_index) == kBypassPath &&
       may_skip_stack(skb, packet, frame, group)) {
     Slot* slot = find_value(slot_map, slot_index);

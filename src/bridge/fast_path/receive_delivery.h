@@ -10,8 +10,7 @@
 namespace overlay::bridge::bpf {
 
 /// Returns false if the path has lost its grant since the packet was admitted.
-inline bool record_delivery(const __sk_buff* skb, datapath::ReceivePeer& peer, ReceivePath path,
-                            uint32_t segment_count) {
+inline bool count_delivery(datapath::ReceivePeer& peer, ReceivePath path, uint32_t segment_count) {
   datapath::PathDeliveries* deliveries =
       find_value(delivery_map, {peer.address, path.get_worker(), path.get_id()});
   if (deliveries == nullptr) {
@@ -25,13 +24,6 @@ inline bool record_delivery(const __sk_buff* skb, datapath::ReceivePeer& peer, R
     __sync_fetch_and_add(&deliveries->started_count, -1);
     return false;
   }
-  constexpr uint64_t kMaxSize = sizeof deliveries->last_headers;
-  uint64_t last_index = (skb->len < kMaxSize ? skb->len : kMaxSize) - 1;
-  asm volatile("" : "+r"(last_index));
-  load_bytes(skb, 0, deliveries->last_headers.data(), last_index % kMaxSize + 1);
-  deliveries->last_frame_size = skb->len;
-  deliveries->last_segment_count = segment_count;
-  deliveries->last_time_ns = get_time_ns();
   __sync_fetch_and_add(&deliveries->frame_count, segment_count);
   __sync_fetch_and_add(&deliveries->packet_count, 1);
   return true;
@@ -42,8 +34,8 @@ inline bool record_delivery(const __sk_buff* skb, datapath::ReceivePeer& peer, R
 inline bool finish_delivery(__sk_buff* skb, datapath::ReceiveTables& tables,
                             datapath::ReceivePort& port, const Admission& admission,
                             const InnerFrame& frame, uint32_t slot_index) {
-  if (admission.is_leased && !record_delivery(skb, get_element(tables.peers, admission.peer_index),
-                                              admission.path, frame.segment_count)) {
+  if (admission.is_leased && !count_delivery(get_element(tables.peers, admission.peer_index),
+                                             admission.path, frame.segment_count)) {
     count_for_port(port, datapath::kKernelFencedDrops, frame.segment_count);
     return false;
   }

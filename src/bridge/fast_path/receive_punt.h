@@ -7,6 +7,21 @@
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
 
+/// Returns null for a source port that is no lane's, and before the path's first admission.
+inline datapath::PathDeliveries* find_deliveries(const TunnelPacket& packet) {
+  const auto path = ReceivePath::from_port(packet.get_source_port(), packet.is_geneve);
+  return is_lane_port(packet.get_source_port())
+             ? find_value(delivery_map, {packet.get_source(), path.get_worker(), path.get_id()})
+             : nullptr;
+}
+
+/// For every tenant packet that goes to overlayd.
+inline void record_punt(const TunnelPacket& packet) {
+  if (datapath::PathDeliveries* deliveries = find_deliveries(packet)) {
+    deliveries->has_later_punt = 1;
+  }
+}
+
 inline bool has_outstanding_punts(const datapath::FlowGroup& group) {
   return load_once(reinterpret_cast<const uint64_t&>(group.punted_counts)) != 0;
 }
@@ -26,6 +41,21 @@ inline void mark_punt(__sk_buff* skb, datapath::ReceiveTables& tables, const Tun
 
 }  // namespace overlay::bridge::bpf
 #pragma clang attribute pop
+
+/// Returns 1 unless overlayd's socket for `port` is closed, and so has no punts any more.
+extern "C" [[gnu::noinline]] int overlay_has_socket(__sk_buff* skb, uint32_t address,
+                                                    uint32_t port) {
+  using namespace overlay::bridge::bpf;
+  decltype(bpf_sock_tuple::ipv4) tuple = {.daddr = swap_big_endian(address),
+                                          .dport = swap_big_endian<uint16_t>(port)};
+  void* socket = call_helper<BPF_FUNC_sk_lookup_udp, void*>(
+      skb, &tuple, sizeof tuple, int64_t{BPF_F_CURRENT_NETNS}, uint64_t{0});
+  if (socket == nullptr) {
+    return 0;
+  }
+  call_helper<BPF_FUNC_sk_release>(socket);
+  return 1;
+}
 
 /// Counts the datagram whose tunnel header is at `offset`. Returns 1 if it is for a local VM.
 extern "C" [[gnu::noinline]] int overlay_count_datagram(__sk_buff* skb, uint32_t offset,

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 /// A packet takes microseconds from the classifier to a socket or through a VXLAN device. A group
 /// that has lost a packet on that way stays on the slow path for one to two of these.
 constexpr protocol::Duration kPeriodDuration = 50ms;
+/// A sender asks for a path's report much sooner after its frame.
+constexpr protocol::Duration kMaxRecordAge = 2s;
 constexpr protocol::Duration kTrafficReportInterval = 10ms;
 
 static_assert(protocol::kPathCount <= 32 &&
@@ -205,17 +207,20 @@ OffloadedDeliveries KernelReceiver::read_deliveries(wire::Ipv4Address peer, uint
                               std::atomic_ref(entry->recorded_paths.at(sender_worker)).load(), path)
           ? maps_->deliveries->find_entry({peer, sender_worker, path})
           : std::nullopt;
-  if (!deliveries || deliveries->started_count == 0) {
+  if (!deliveries || deliveries->second_version == 0) {
     return {};
   }
-  const bool is_consistent = deliveries->started_count == deliveries->packet_count;
+  const bool is_consistent = deliveries->first_version == deliveries->second_version;
+  // A later packet can miss the classifier, as behind IPsec.
+  const bool is_recent = pipeline_.context.now - to_time(deliveries->last_time_ns) < kMaxRecordAge;
   return {.frame_count = deliveries->frame_count,
           .packet_count = deliveries->packet_count,
           .last_delivered_at =
               is_consistent ? to_time(deliveries->last_time_ns) : pipeline_.context.now,
           .last_frame_size = is_consistent ? deliveries->last_frame_size : 0,
           .last_segment_count = deliveries->last_segment_count,
-          .last_headers = deliveries->last_headers};
+          .last_headers = deliveries->last_headers,
+          .is_last_on_path = is_consistent && is_recent && deliveries->has_later_punt == 0};
 }
 
 }  // namespace overlay::datapath

@@ -95,16 +95,22 @@ struct DeliveryKey {
   auto operator<=>(const DeliveryKey&) const = default;
 };
 
-/// See OffloadedDeliveries. The classifier raises `started_count` before it tests the path's grant,
-/// and `packet_count` after it has written the other fields.
+/// See OffloadedDeliveries. The last packet is recorded at the uplink, which has the wire's order.
 struct PathDeliveries {
-  uint32_t packet_count;
-  uint32_t frame_count;
+  /// The classifier raises `first_version` after it has written the `last_` fields, and
+  /// `second_version` before. A reader copies them in the order of their addresses.
+  uint32_t first_version;
+  uint32_t last_frame_size;
   uint64_t last_time_ns;
   std::array<uint8_t, 128> last_headers;
-  uint32_t last_frame_size;
   uint32_t last_segment_count;
-  uint32_t padding;
+  uint32_t second_version;
+  /// A later packet of the path has gone to overlayd.
+  uint32_t has_later_punt;
+  /// The classifier raises `started_count` before it tests the path's grant, and `packet_count`
+  /// after `frame_count`.
+  uint32_t packet_count;
+  uint32_t frame_count;
   uint32_t started_count;
 };
 

@@ -73,6 +73,9 @@ struct OffloadedDeliveries {
   uint32_t last_frame_size = 0;
   uint32_t last_segment_count = 1;
   std::array<uint8_t, kRecordedHeadersSize> last_headers = {};
+  /// That packet has arrived after all that the worker has got from the path, even after those that
+  /// the worker has delivered later.
+  bool is_last_on_path = false;
 };
 
 /// One worker's classifier for received frames. `sender_worker` is the peer's worker, which the

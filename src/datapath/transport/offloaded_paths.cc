@@ -38,7 +38,7 @@ void OffloadedPaths::collect_deliveries() {
         std::exchange(worker_->offload->frame_counts[path], deliveries.frame_count);
     // A read during a delivery can have the count without the headers.
     const bool is_incomplete = protocol::has_path(worker_->offload->incomplete_paths, path);
-    if (new_count == 0 && !is_incomplete) {
+    if (new_count == 0 && !is_incomplete && !deliveries.is_last_on_path) {
       return;
     }
     const bool has_headers = deliveries.last_frame_size >= wire::kEthernetHeaderSize;
@@ -53,7 +53,8 @@ void OffloadedPaths::collect_deliveries() {
           {.frame_size = has_headers ? deliveries.last_frame_size : 0,
            .is_aggregate = deliveries.last_segment_count > 1 ? 1U : 0U,
            .headers = deliveries.last_headers},
-          new_count != 0 ? std::optional(delivered_at) : std::nullopt, now_);
+          new_count != 0 ? std::optional(delivered_at) : std::nullopt, now_,
+          deliveries.is_last_on_path);
     }
   });
 }

@@ -147,7 +147,8 @@ bool InboundPaths::is_after_last_frame(PathId path, Time time, Time now) const {
 }
 
 void InboundPaths::on_offloaded_frames(PathId path, uint32_t frame_count, const HeaderSlot& last,
-                                       std::optional<Time> delivered_at, Time now) {
+                                       std::optional<Time> delivered_at, Time now,
+                                       bool is_last_on_path) {
   LastFrame& frame = last_frames_[path];
   HeaderSlot& slot = headers_.get_slot(path);
   const bool is_current = slot.count == frame.count;
@@ -156,6 +157,9 @@ void InboundPaths::on_offloaded_frames(PathId path, uint32_t frame_count, const 
                        frame.fingerprint == wire::kNoFrameFingerprint)) {
     frame = {is_after_last_frame(path, *delivered_at, now) ? to_ticks(*delivered_at) : frame.ticks,
              wire::kUnknownFingerprint, 0, frame.count};
+    slot = last;
+  } else if (is_last_on_path) {
+    frame = {frame.ticks, wire::kUnknownFingerprint, 0, frame.count};
     slot = last;
   } else if (!is_current) {
     return;
