@@ -133,17 +133,14 @@ def test_take_over_needs_no_firewall_rule_for_the_receive_port(lab):
 
 
 def test_take_over_that_fails_before_the_owner_changes_removes_its_classifier(lab):
-    trace = lab.run_command("h0", "strace", "--trace=socket",
-                            *build_command(lab, "take-over")).stderr
-    calls = [line for line in trace.splitlines() if line.startswith("socket(")]
-    probe_number = next(number for number, call in enumerate(calls, 1)
-                        if "SOCK_RAW" in call and "IPPROTO_TCP" in call)
-    change_owner(lab, "hand-back")
-    failure = lab.run_command("h0", "strace", "--trace=socket,bpf",
-                              f"--inject=socket:error=EACCES:when={probe_number}",
-                              *build_command(lab, "take-over"), check=False)
-    assert failure.returncode == 1 and "Permission denied" in failure.stderr
-    assert "BPF_PROG_ATTACH" in failure.stderr.partition("(INJECTED)")[0]
+    lab.run_step(action="adopt", hosts="h1")
+    # The echoes, which are the last check, leave from overlayd's source ports.
+    lab.run_shell("h0", """nft 'table ip host { chain output { type filter hook output priority 0;
+                           udp sport >= 61440 drop; }; }'""")
+    failure = lab.run_command("h0", "strace", "--trace=bpf", *build_command(lab, "take-over"),
+                              check=False)
+    assert failure.returncode == 3 and "does not answer this one" in failure.stderr
+    assert "BPF_PROG_ATTACH" in failure.stderr
     assert read_host_state(lab) == STATE_AFTER["hand-back"]
     lab.stop()
 
