@@ -1,6 +1,7 @@
 """Filters, captures and routes that change while frames take the fast path."""
 
 import json
+import signal
 import struct
 
 from harness import DatagramStream, FrameStream, LinuxGuest, RoutedUnderlay, TcpStream, wait_until
@@ -57,6 +58,26 @@ def test_late_filters_apply(fleet):
                    "the status no longer names the chain")
     assert_fast_path(host, "vxlan", ["bypass"])
     assert_clean(*streams)
+
+
+def test_bridge_filters_apply_while_overlayd_does_not_run(fleet):
+    first, second = create_adopted_pair(fleet)
+    for guest, other in ((first, second), (second, first)):
+        guest.run_shell(f"ip neighbor replace {other.ipv4} lladdr {other.mac} dev eth0")
+    streams = [DatagramStream(first, second, 2000), DatagramStream(second, first, 2000)]
+    for guest, stream, signal_number in ((first, streams[0], signal.SIGSTOP),
+                                         (second, streams[1], signal.SIGKILL)):
+        host = guest.host
+        assert_fast_path(host, "vxlan")
+        host.daemon.send_signal(signal_number)
+        host.run_shell(make_chain("bridge", "forward", f"iifname {guest.port} counter"))
+        # The lanes close after 3 s. A frame that arrives before then has taken the fast path.
+        wait_until(lambda: "packets 0" not in host.run_shell("nft list table bridge t"),
+                   "the bridge's rule counts a frame", 2)
+        stream.wait_for_progress()
+        host.daemon.send_signal(signal.SIGCONT)
+    for stream in streams:
+        stream.finish_stream(0)
 
 
 def test_qdisc_and_filters_of_a_vxlan_device_apply(fleet):

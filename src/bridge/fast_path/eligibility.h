@@ -1,7 +1,7 @@
 // The classifier's side of eligibility_maps.h. Any result can change between two packets.
 #pragma once
 
-#include "bridge/bpf_support.h"
+#include "bridge/classifier/maps.h"
 #include "bridge/fast_path/eligibility_maps.h"
 
 namespace overlay::bridge::bpf {
@@ -29,7 +29,15 @@ inline FastPathMode get_port_mode(uint32_t slot_index) {
   uint64_t index = slot_index;
   // The verifier must see the comparison on the register that becomes the offset.
   asm volatile("" : "+r"(index));
-  return modes != nullptr && index < kSlotCount ? modes->port_modes[index] : kSlowPath;
+  if (modes == nullptr || index >= kSlotCount) {
+    return kSlowPath;
+  }
+  const FastPathMode mode = modes->port_modes[index];
+  return mode == kBypassPath &&
+                 (call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() >= modes->bypass_end_ns ||
+                  find_value(hold_device_map, kNewPortHoldDevice) == nullptr)
+             ? kBridgedPath
+             : mode;
 }
 
 inline bool has_detour(uint32_t slot_index) {

@@ -30,6 +30,9 @@ enum ReceiveMode : uint8_t {
 };
 
 struct FastPathModes {
+  /// CLOCK_MONOTONIC. Only overlayd notices a new filter or a port's move to another bridge, so
+  /// kBypassPath counts as kBridgedPath from this time on, and once overlayd's process has ended.
+  uint64_t bypass_end_ns;
   ReceiveMode vxlan_receive_mode;
   ReceiveMode geneve_receive_mode;
   FastPathMode port_modes[kSlotCount];

@@ -185,6 +185,11 @@ void FastPath::select_slow_path(const std::string& reason) {
   needs_devices_ = needs_poll_ = needs_peers_ = true;
 }
 
+void FastPath::extend_bypass(std::chrono::steady_clock::time_point end_time) {
+  std::atomic_ref(modes_->bypass_end_ns)
+      .store(end_time.time_since_epoch() / std::chrono::nanoseconds(1));
+}
+
 FastPathStatus FastPath::get_status() const {
   FastPathStatus status = {.vxlan_receive = vxlan_receive_,
                            .geneve_receive = geneve_receive_,

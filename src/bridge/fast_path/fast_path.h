@@ -53,6 +53,9 @@ class FastPath {
   /// Selects the slow path for everything if it cannot read the filters or routes.
   void update_paths(std::span<const Link> links);
 
+  /// See FastPathModes::bypass_end_ns.
+  void extend_bypass(std::chrono::steady_clock::time_point end_time);
+
   FastPathStatus get_status() const;
   /// Since the classifier was installed. Throws std::runtime_error.
   FastPathCounts get_counts() const;

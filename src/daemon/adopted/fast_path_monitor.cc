@@ -35,7 +35,7 @@ FastPathMonitor::FastPathMonitor(EventLoop& loop, bridge::Steering& steering,
     watches_.push_back(
         loop.watch_descriptor(descriptor, [this] { fast_path_.update_paths(links_); }));
   }
-  poll_timer_.start(kPollInterval);
+  poll_timer_.start({});
 }
 
 void FastPathMonitor::follow_tables(const TableSet& tables) {
@@ -49,8 +49,11 @@ void FastPathMonitor::poll_kernel() {
   const protocol::Time start_time = get_monotonic_time();
   fast_path_.request_poll();
   fast_path_.update_paths(links_);
-  poll_timer_.start(std::clamp<protocol::Duration>(
-      (get_monotonic_time() - start_time) * kPollIntervalFactor, kPollInterval, 1s));
+  const protocol::Time now = get_monotonic_time();
+  const auto interval =
+      std::clamp<protocol::Duration>((now - start_time) * kPollIntervalFactor, kPollInterval, 1s);
+  fast_path_.extend_bypass(now + interval + kPollInterval);
+  poll_timer_.start(interval);
 }
 
 }  // namespace overlay::daemon
