@@ -25,7 +25,9 @@ def test_geneve_device_and_tshark_decode_the_packets(fleet):
             action mirred egress mirror dev mirror
         ip -n decoder link set copy up address $(ip -n h2 -br link show eth0 | awk '{{print $3}}')
         ip -n decoder address add {second.host.address}/24 dev copy
-        ip -n decoder link add geneve0 up type geneve id 100 remote {first.host.address}""")
+        ip -n decoder link add geneve0 up type geneve id 100 remote {first.host.address}
+        # A merged packet would show an unfinished checksum.
+        ip netns exec decoder ethtool -K geneve0 gro off""")
     streams = [TcpStream(first, second, 256 << 10), DatagramStream(first, second, 100),
                TcpStream(first, second, 256 << 10, address=second.ipv6)]
     assert_fast_path(first.host, "geneve", directions=["sent"])
