@@ -97,6 +97,8 @@ class ClassifierTest : public ::testing::TestWithParam<PathCase> {
     slot.location = bridge::kLocal;
     slot.is_confirmed = 1;
     modes->port_modes[bridge::kFirstGuestSlot] = bridge::kBypassPath;
+    modes->bypass_end_ns = UINT64_MAX;
+    steering.set_hold_device(bridge::kNewPortHoldDevice, kLoopbackIfindex);
     next_hops.set_entry(get_address(1),
                         {.ifindex = kLoopbackIfindex, .mtu = 1600, .family = AF_INET});
 

@@ -77,8 +77,8 @@ PortNextHops NextHopTable::find_hops(const Host& host, wire::Ipv4Address peer) {
 
 uint8_t NextHopTable::add_hop(const Host& host, const io::UdpFlow& flow, PortNextHops& table,
                               std::map<uint32_t, bool>& is_usable_by_ifindex) {
-  const auto refuse = [&](std::string obstacle) {
-    obstacles_.try_emplace(flow.destination, std::move(obstacle));
+  const auto refuse = [&](const std::string& obstacle) {
+    obstacles_.try_emplace(flow.destination, obstacle);
     return uint8_t{0};
   };
   std::optional<NextHop> hop = routes_.find_next_hop(flow);
@@ -92,7 +92,7 @@ uint8_t NextHopTable::add_hop(const Host& host, const io::UdpFlow& flow, PortNex
     obstacle = obstacle ? obstacle : host.queues.prepare_device(host.links, *device);
     if (obstacle) {
       is_usable->second = false;
-      refuse(*std::move(obstacle));
+      refuse(*obstacle);
     }
   }
   if (!is_usable->second) {

@@ -89,7 +89,8 @@ Expression convert_target(std::string_view bytes, size_t next_offset,
   const std::string_view name =
       view_structure<xt_entry_target>(bytes, entry.target_offset).u.user.name;
   const std::string_view data = bytes.substr(entry.target_offset + sizeof(xt_entry_target));
-  if (name != XT_STANDARD_TARGET) {
+  // The standard target has no name.
+  if (!name.empty()) {
     return convert_extension_target(name, data);
   }
   const int verdict = view_structure<int>(data, 0);
