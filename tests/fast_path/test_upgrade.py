@@ -3,18 +3,21 @@
 import os
 from pathlib import Path
 
+import pytest
+
 from harness import DatagramStream, LinuxGuest, TcpStream
 from path_checks import adopt_host, assert_clean, assert_fast_path, sample_counters, set_stage
 
 
-def test_handover_from_the_previous_release(fleet):
+# A virtual link passes aggregates and unfinished checksums, and a wire does not.
+@pytest.mark.parametrize("offloads", ["tx on", "tx off gro on"])
+def test_handover_from_the_previous_release(fleet, offloads):
     release = Path(os.environ["PREVIOUS_RELEASE"])
     hosts = first_host, second_host = fleet.create_hosts(2)
     first, second = LinuxGuest(first_host), LinuxGuest(second_host)
     fleet.apply_inventory(keys_by_vm={first: "tags = [7, 9]", second: "tags = [9]"})
     for host in hosts:
-        # As a NIC does, so that no packet arrives with an unfinished checksum.
-        host.run_shell("ethtool -K eth0 tx off gro on")
+        host.run_shell(f"ethtool -K eth0 {offloads}")
         host.start_daemon(bin_directory=release)
         adopt_host(host, bin_directory=release)
     streams = [stream(*guests) for stream in (TcpStream, DatagramStream)
