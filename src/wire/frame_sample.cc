@@ -5,6 +5,7 @@
 
 #include "wire/checksum.h"
 #include "wire/flow_hash.h"
+#include "wire/ip_size.h"
 
 namespace overlay::wire {
 namespace {
@@ -70,6 +71,26 @@ std::optional<TcpRange> find_tcp_range(Bytes headers, size_t frame_size) {
   return TcpRange{hash_bytes(addresses, load_big_endian<uint32_t>(tcp.data())) +
                       load_big_endian<uint32_t>(&tcp[4]) + payload_size,
                   payload_size};
+}
+
+bool select_last_datagram(MutableBytes headers, size_t frame_size, size_t datagram_count) {
+  const TransportHeader transport = find_transport_header(headers);
+  if (transport.protocol != kProtocolUdp ||
+      transport.offset < transport.link.size + kIpv4HeaderSize ||
+      transport.offset + kUdpHeaderSize > std::min(headers.size(), frame_size)) {
+    return false;
+  }
+  const MutableBytes ip = headers.first(transport.offset).subspan(transport.link.size);
+  const bool is_ipv4 = transport.link.ether_type == kEtherTypeIpv4;
+  if (is_ipv4) {
+    uint8_t* identification = &ip[offload::kIpv4IdentificationOffset];
+    store_big_endian<uint16_t>(identification,
+                               load_big_endian<uint16_t>(identification) + datagram_count - 1);
+  }
+  offload::store_ip_size(ip, is_ipv4, frame_size - transport.link.size);
+  store_big_endian<uint16_t>(&headers[transport.offset + offload::kUdpSizeOffset],
+                             frame_size - transport.offset);
+  return true;
 }
 
 void complete_partial_checksum(MutableBytes frame) {

@@ -74,6 +74,11 @@ struct TcpRange {
 /// Empty unless the frame is TCP and has a payload.
 std::optional<TcpRange> find_tcp_range(Bytes headers, size_t frame_size);
 
+/// `headers` are those of a UDP aggregate of `datagram_count` datagrams, and the last one has
+/// `frame_size` bytes. Gives them that one's sizes and identification. Returns false, and changes
+/// nothing, for another protocol.
+bool select_last_datagram(MutableBytes headers, size_t frame_size, size_t datagram_count);
+
 /// Computes a TCP or UDP checksum whose field holds only the sum of the pseudo header.
 void complete_partial_checksum(MutableBytes frame);
 

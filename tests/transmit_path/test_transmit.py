@@ -9,6 +9,7 @@ from harness import LinuxGuest, TcpStream, wait_until
 ETH_P_ALL = 3
 UDP_SEGMENT = 103
 DATAGRAMS = [bytes([index]) * 1000 for index in range(20)] + [b"last"]
+PASSING_BYTE_COUNT = 30000
 
 
 def create_pair(fleet, keys=""):
@@ -133,6 +134,10 @@ def test_aggregates_that_a_dead_path_takes_are_sent_again(fleet):
     with open_sniffer(sender.host) as sniffer:
         wait_until(is_sent_by_classifier, "the classifier sends an aggregate")
         port = read_aggregate_port(sniffer)
-    fleet.underlay.add_fault(f"ip saddr {sender.host.address} udp sport {port}")
+    # One more aggregate passes, so the fence's reply must name its last datagram.
+    fleet.underlay.add_fault(
+        f"ip saddr {sender.host.address} udp sport {port} quota over {PASSING_BYTE_COUNT} bytes"
+    )
+    exchange_aggregates()
     exchange_aggregates()
     assert read_counters(sender.host)["resent"] >= len(DATAGRAMS)

@@ -110,20 +110,29 @@ inline bool is_path_open(datapath::ReceiveTables& tables, datapath::ReceivePeer&
 }
 
 inline void record_last_packet(const __sk_buff* skb, const TunnelPacket& packet,
-                               uint32_t segment_count, uint64_t now_ns) {
+                               const InnerFrame& frame, bool is_parsed, uint64_t now_ns) {
   datapath::PathDeliveries* deliveries = find_deliveries(packet);
   if (deliveries == nullptr) {
     return;
   }
   __sync_fetch_and_add(&deliveries->second_version, 1);
   constexpr uint64_t kMaxSize = sizeof deliveries->last_headers;
-  const uint32_t frame_size = skb->len - packet.get_frame_offset();
+  // Only its payload names the last datagram of an aggregate, so that follows the shared headers.
+  const uint32_t skipped_size =
+      is_parsed && frame.protocol == kProtocolUdp ? (frame.segment_count - 1) * skb->gso_size : 0;
+  const uint32_t frame_size = skb->len - packet.get_frame_offset() - skipped_size;
   uint64_t last_index = (frame_size < kMaxSize ? frame_size : kMaxSize) - 1;
   asm volatile("" : "+r"(last_index));
-  load_bytes(skb, packet.get_frame_offset(), deliveries->last_headers.data(),
+  load_bytes(skb, packet.get_frame_offset() + skipped_size, deliveries->last_headers.data(),
              last_index % kMaxSize + 1);
+  if (skipped_size != 0) {
+    last_index = frame.header_size - 1;
+    asm volatile("" : "+r"(last_index));
+    load_bytes(skb, packet.get_frame_offset(), deliveries->last_headers.data(),
+               last_index % kMaxSize + 1);
+  }
   deliveries->last_frame_size = frame_size;
-  deliveries->last_segment_count = segment_count;
+  deliveries->last_segment_count = frame.segment_count;
   deliveries->last_time_ns = now_ns;
   deliveries->has_later_punt = 0;
   __sync_fetch_and_add(&deliveries->first_version, 1);
@@ -225,7 +234,7 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
     mark_punt(skb, *tables, packet, admission.period, /*is_follower=*/slot_index != 0);
     return kPunt;
   }
-  record_last_packet(skb, packet, frame.segment_count, now_ns);
+  record_last_packet(skb, packet, frame, is_parsed, now_ns);
   if (mode == kReceiveDirect && is_parsed && get_port_mode(slot_index) == kBypassPath &&
       may_skip_stack(skb, packet, frame, group)) {
     Slot* slot = find_value(slot_map, slot_index);

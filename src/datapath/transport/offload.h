@@ -71,6 +71,7 @@ struct OffloadedDeliveries {
   /// changed during the read, or that there is none.
   protocol::Time last_delivered_at = protocol::kDistantPast;
   uint32_t last_frame_size = 0;
+  /// A UDP aggregate has the size and the payload of its last datagram, behind its own headers.
   uint32_t last_segment_count = 1;
   std::array<uint8_t, kRecordedHeadersSize> last_headers = {};
   /// That packet has arrived after all that the worker has got from the path, even after those that

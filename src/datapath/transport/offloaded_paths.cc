@@ -31,7 +31,7 @@ void OffloadedPaths::collect_deliveries() {
     return;
   }
   protocol::visit_paths(protocol::kAllPaths, [&](PathId path) {
-    const OffloadedDeliveries deliveries =
+    OffloadedDeliveries deliveries =
         offload_->read_deliveries(peer_.get_address(), worker_index_, path);
     const uint32_t new_count =
         deliveries.frame_count -
@@ -47,11 +47,15 @@ void OffloadedPaths::collect_deliveries() {
     const protocol::Time delivered_at =
         has_headers ? std::min(deliveries.last_delivered_at, now_) : now_;
     if (new_count != 0 || has_headers) {
+      const bool is_aggregate =
+          deliveries.last_segment_count > 1 &&
+          !wire::select_last_datagram(deliveries.last_headers, deliveries.last_frame_size,
+                                      deliveries.last_segment_count);
       worker_->receipts.mark_incomplete(delivered_at);
       worker_->paths.on_offloaded_frames(
           path, new_count,
           {.frame_size = has_headers ? deliveries.last_frame_size : 0,
-           .is_aggregate = deliveries.last_segment_count > 1 ? 1U : 0U,
+           .is_aggregate = is_aggregate ? 1U : 0U,
            .headers = deliveries.last_headers},
           new_count != 0 ? std::optional(delivered_at) : std::nullopt, now_,
           deliveries.is_last_on_path);
