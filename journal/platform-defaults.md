@@ -58,3 +58,11 @@ Every setting passed its own test before these failed.
 - `take-over` refused the IGMP reports of a firewall bridge, and of the peers' bridges, as unknown guests.
 - `hand-back` ran `sync --force`, which removes the group and a Proxmox zone's other peers, and replaces FRR's entries. This one was found by reading.
 - A connection to a VM that had returned to an earlier host timed out. That was the test's fault: Neutron deletes a removed port's conntrack entries, and the test did not.
+
+## `vlan_filtering`
+
+Incus turns it on for every bridge, with all ports untagged in VLAN 1. Frames still cross the bridge on an adopted host, and the fast path does not bypass such a bridge,
+so the bridge keeps enforcing its VLANs. Only the forwarding entries needed a change: those with a VLAN were skipped, and a filtering bridge learns no others.
+
+Of two runs of that test on Debian's 6.12, one ended in an `int3` oops of the guest's kernel, at a patched jump in `__netif_receive_skb_core`. That looks like a stale
+translation in QEMU's multi-threaded TCG, which was not confirmed.

@@ -12,6 +12,7 @@
 #include "adopt/underlay_check.h"
 #include "adopt/vxlan_settings.h"
 #include "bridge/port_identity.h"
+#include "bridge/port_vlans.h"
 #include "bridge/tunnel_settings.h"
 #include "bridge/tunnel_table.h"
 #include "common/address.h"
@@ -46,10 +47,8 @@ class NetworkCheck {
           bridge.name, address);
     }
     for (const auto& [type, description] :
-         {std::pair{IFLA_BR_VLAN_FILTERING,
-                    "vlan_filtering: overlayd would take all its VLANs as one network"},
-          {IFLA_BR_STP_STATE,
-           "stp_state: its BPDUs would not reach other hosts, so it would miss loops"},
+         {std::pair{IFLA_BR_STP_STATE,
+                    "stp_state: its BPDUs would not reach other hosts, so it would miss loops"},
           {IFLA_BR_GROUP_FWD_MASK, kGroupMaskProblem}}) {
       if (bridge.settings.get_integer(type) != 0) {
         add_problem("bridge {} has {}", bridge.name, description);
@@ -66,6 +65,25 @@ class NetworkCheck {
           link.port_settings.get_integer(IFLA_BRPORT_GROUP_FWD_MASK) != 0) {
         add_problem("port {} of bridge {} has {}", link.name, bridge.name, kGroupMaskProblem);
       }
+    }
+  }
+
+  /// A bridge may filter VLANs if all its ports are in the default one, as under Incus.
+  void check_vlans(const std::map<int, uint16_t>& access_ports) {
+    const Link& bridge = network_.bridge;
+    if (bridge.settings.get_integer(IFLA_BR_VLAN_FILTERING) == 0) {
+      return;
+    }
+    const auto port = std::ranges::find_if(context_.links, [&](const Link& link) {
+      const auto found = access_ports.find(link.ifindex);
+      return link.master_ifindex == bridge.ifindex &&
+             (found == access_ports.end() || found->second != bridge::get_default_vlan(bridge));
+    });
+    if (port != context_.links.end()) {
+      add_problem(
+          "bridge {} has vlan_filtering, and its port {} has other VLANs than the untagged default "
+          "one: overlayd would take them all as one network",
+          bridge.name, port->name);
     }
   }
 
@@ -266,11 +284,13 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
   });
   std::vector<std::string> problems =
       list_other_port_problems(networks.empty() ? context.links : inventory_tunnels);
+  const std::map<int, uint16_t> access_ports = bridge::list_access_ports();
   const uint8_t host_dscp = bridge::select_outer_settings(networks).dscp;
   const std::vector<FdbEntry> secondary_addresses = context.netlink.list_secondary_addresses();
   for (const VxlanNetwork& network : networks) {
     NetworkCheck check(context, network, problems);
     check.check_bridge();
+    check.check_vlans(access_ports);
     check.check_upper_devices(secondary_addresses);
     check.check_tunnel(host_dscp);
     check.check_guest_ports();

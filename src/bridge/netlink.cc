@@ -19,8 +19,11 @@
 #include <array>
 #include <cstring>
 #include <functional>
+#include <set>
+#include <span>
 #include <stdexcept>
 
+#include "bridge/port_vlans.h"
 #include "common/address.h"
 
 namespace overlay::bridge {
@@ -171,6 +174,31 @@ void change_link(nl_sock* socket, int ifindex, Modify modify) {
                        fmt::format("change network device {}", ifindex));
 }
 
+struct DumpedFdbEntry {
+  FdbEntry entry;
+  /// Both are 0 for an entry of a VXLAN device.
+  int bridge_ifindex;
+  uint16_t vlan;
+};
+
+/// Linux adds a static entry once without a VLAN and once for each VLAN of its port, with or
+/// without `vlan_filtering`. Returns the bridges for which it matters which of those are read.
+std::set<int> list_bridges_with_vlan_entries(std::span<const DumpedFdbEntry> dump) {
+  std::set<std::reference_wrapper<const FdbEntry>, std::less<FdbEntry>> entries_without_vlan;
+  for (const DumpedFdbEntry& dumped : dump) {
+    if (dumped.bridge_ifindex != 0 && dumped.vlan == 0) {
+      entries_without_vlan.insert(dumped.entry);
+    }
+  }
+  std::set<int> ifindexes;
+  for (const DumpedFdbEntry& dumped : dump) {
+    if (dumped.vlan != 0 && !entries_without_vlan.contains(dumped.entry)) {
+      ifindexes.insert(dumped.bridge_ifindex);
+    }
+  }
+  return ifindexes;
+}
+
 // libnl's neighbor objects omit the destination of an AF_BRIDGE entry and merge the entries of one
 // MAC address, so forwarding entries are built and parsed as attributes.
 int append_fdb_entry(nl_msg* message, void* entries) {
@@ -196,7 +224,7 @@ int append_fdb_entry(nl_msg* message, void* entries) {
             static_cast<const char*>(nla_data(attributes[type])), nla_len(attributes[type]));
       }
     }
-  } else if (attributes[NDA_MASTER] == nullptr || attributes[NDA_VLAN] != nullptr) {
+  } else if (attributes[NDA_MASTER] == nullptr) {
     return NL_SKIP;
   } else {
     entry.is_movable = (neighbor->ndm_flags & NTF_STICKY) == 0;
@@ -212,7 +240,12 @@ int append_fdb_entry(nl_msg* message, void* entries) {
   } else if (!entry.remote_address && (neighbor->ndm_state & NUD_PERMANENT) != 0) {
     entry.kind = FdbEntry::Kind::kBridgeAddress;
   }
-  static_cast<std::vector<FdbEntry>*>(entries)->push_back(entry);
+  const auto get_integer = [&](int type, auto get) {
+    return attributes[type] != nullptr && !entry.remote_address ? get(attributes[type]) : 0;
+  };
+  static_cast<std::vector<DumpedFdbEntry>*>(entries)->push_back(
+      {entry, static_cast<int>(get_integer(NDA_MASTER, nla_get_u32)),
+       static_cast<uint16_t>(get_integer(NDA_VLAN, nla_get_u16))});
   return NL_OK;
 }
 
@@ -516,8 +549,24 @@ std::vector<uint32_t> Netlink::list_filter_handles(int ifindex, bool includes_in
 }
 
 std::vector<FdbEntry> Netlink::list_fdb_entries() {
-  return dump_entries<FdbEntry>(socket_.get(), RTM_GETNEIGH, ndmsg{.ndm_family = AF_BRIDGE},
-                                append_fdb_entry, "list forwarding entries");
+  std::vector<DumpedFdbEntry> dump =
+      dump_entries<DumpedFdbEntry>(socket_.get(), RTM_GETNEIGH, ndmsg{.ndm_family = AF_BRIDGE},
+                                   append_fdb_entry, "list forwarding entries");
+  std::map<int, uint16_t> vlan_by_bridge;
+  if (const std::set<int> ifindexes = list_bridges_with_vlan_entries(dump); !ifindexes.empty()) {
+    for (const Link& link : list_links()) {
+      if (ifindexes.contains(link.ifindex)) {
+        vlan_by_bridge[link.ifindex] = get_default_vlan(link);
+      }
+    }
+  }
+  std::vector<FdbEntry> entries;
+  for (DumpedFdbEntry& dumped : dump) {
+    if (dumped.vlan == vlan_by_bridge[dumped.bridge_ifindex]) {
+      entries.push_back(std::move(dumped.entry));
+    }
+  }
+  return entries;
 }
 
 std::vector<FdbEntry> Netlink::list_secondary_addresses() {

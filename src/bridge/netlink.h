@@ -130,6 +130,7 @@ class Netlink {
   /// Returns the handles of the device's tc egress filters, and by default its ingress filters.
   std::vector<uint32_t> list_filter_handles(int ifindex, bool includes_ingress = true);
 
+  /// Of a bridge with `vlan_filtering`, only those of its default VLAN.
   std::vector<FdbEntry> list_fdb_entries();
   /// The further unicast addresses that devices accept for those above them, in any namespace.
   std::vector<FdbEntry> list_secondary_addresses();

@@ -35,7 +35,9 @@ VxlanNetwork read_network(const Link& bridge, const Link& vxlan_device,
                        .vxlan_device = vxlan_device};
   std::set<int> port_ifindexes{vxlan_device.ifindex};
   for (const Link& link : links) {
-    if (link.master_ifindex == bridge.ifindex && link.ifindex != vxlan_device.ifindex) {
+    // A dummy device has no guest. Incus sets a bridge's MTU with one.
+    if (link.master_ifindex == bridge.ifindex && link.ifindex != vxlan_device.ifindex &&
+        link.kind != "dummy") {
       network.guest_ports.push_back(link);
       port_ifindexes.insert(link.ifindex);
     }

@@ -9,6 +9,7 @@
 #include "controller/migration/relay_driver.h"
 #include "controller/rollout/waves.h"
 #include "controller/transport/path_evidence.h"
+#include "inventory/vxlan_port.h"
 #include "protocol/migration/move_steps.h"
 
 namespace overlay::controller {
@@ -106,7 +107,10 @@ api::HostState make_host_state(const FleetState& state, const Presence& presence
   result.set_highest_stage(get_stage_name(host.highest));
   if (const auto process = state.processes.find(record.name()); process != state.processes.end()) {
     result.set_software_version(process->second.software_version());
-    result.set_error(host.is_managed ? describe_host_refusal(result.software_version()) : "");
+    result.set_error(host.is_managed
+                         ? describe_host_refusal(result.software_version(),
+                                                 inventory::get_vxlan_port(state.inventory))
+                         : "");
   }
   if (const auto progress = presence.find(record.name()); progress != presence.end()) {
     result.set_is_connected(true);

@@ -1,4 +1,6 @@
 include(../harness/fleet_tests.cmake)
 add_fleet_tests(platforms test_settings.py)
-add_fleet_tests(platforms test_layouts.py test_neutron_with_multicast test_cloudstack test_opennebula
-  test_incus test_proxmox test_evpn)
+add_fleet_tests(platforms test_layouts.py test_neutron_with_multicast test_neutron_with_l2population
+  test_opennebula test_incus test_proxmox test_evpn)
+add_fleet_tests(platforms test_debian_kernel.py test_incus_on_debian test_other_vlans_on_debian
+  test_refusals_on_debian)

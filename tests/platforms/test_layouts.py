@@ -136,6 +136,13 @@ class Rollout:
         host.take_over()
         self.change_vms()
 
+    def finish_streams(self):
+        for stream in self.streams:
+            report = stream.finish_stream()
+            print(f"{type(stream).__name__} {stream.name}: longest gap {report.max_gap_s:.3f} s")
+            assert report.is_clean, f"{stream.name}: {report}"
+        assert not any(host["error"] for host in self.fleet.get_status()["hosts"])
+
 
 def check_rollout(fleet, platform):
     rollout = Rollout(fleet, platform)
@@ -159,11 +166,7 @@ def check_rollout(fleet, platform):
     # No frame may depend on the kernel's tunnels any more.
     fleet.underlay.add_fault(f"udp dport {first.get_status()['vxlan_port']}")
     rollout.change_vms()
-    for stream in rollout.streams:
-        report = stream.finish_stream()
-        print(f"{type(stream).__name__} {stream.name}: longest gap {report.max_gap_s:.3f} s")
-        assert report.is_clean, f"{stream.name}: {report}"
-    assert not any(host["error"] for host in fleet.get_status()["hosts"])
+    rollout.finish_streams()
 
 
 def test_neutron_with_multicast(fleet):

@@ -12,7 +12,7 @@ namespace overlay::controller {
 
 /// Empty if a host whose overlayd has `software_version` may join a fleet with that
 /// schema::Host::vxlan_port.
-std::string describe_host_refusal(const std::string& software_version, uint32_t vxlan_port = 0);
+std::string describe_host_refusal(const std::string& software_version, uint32_t vxlan_port);
 
 /// Throws inventory::RequestError for an `apply` of their overlayctl. Its other requests equal
 /// those of release 0.4.0.

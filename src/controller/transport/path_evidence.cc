@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 
 #include "inventory/edit.h"
+#include "inventory/vxlan_port.h"
+#include "wire/udp_port.h"
 
 namespace overlay::controller {
 namespace {
@@ -22,13 +24,14 @@ constexpr std::array<wire::FormatSet, kSymptomNames.size()> kRefutingFormats = {
     wire::kAllFormats, wire::to_set(wire::kOldFormat), wire::to_set(wire::kNewFormat),
     wire::to_set(wire::kOldFormat), wire::to_set(wire::kNewFormat)};
 
-std::string describe_format(wire::Format format) {
-  return fmt::format("{} (UDP port {})", wire::kFormatInfo[format].title,
-                     wire::kFormatInfo[format].udp_port);
+std::string describe_format(wire::Format format, uint16_t vxlan_port) {
+  return fmt::format(
+      "{} (UDP port {})", wire::kFormatInfo[format].title,
+      wire::is_kernel_format(format) ? vxlan_port : wire::kFormatInfo[format].udp_port);
 }
 
-api::PathFinding make_finding(Symptom symptom, const std::string& scope, size_t pair_count,
-                              const std::string& location) {
+api::PathFinding make_finding(Symptom symptom, uint16_t vxlan_port, const std::string& scope,
+                              size_t pair_count, const std::string& location) {
   api::PathFinding finding;
   finding.set_symptom(std::string(kSymptomNames[static_cast<size_t>(symptom)]));
   finding.set_scope(scope);
@@ -37,15 +40,15 @@ api::PathFinding make_finding(Symptom symptom, const std::string& scope, size_t 
       symptom == Symptom::kOldFormatBlocked || symptom == Symptom::kReverseFallback
           ? wire::kOldFormat
           : wire::kNewFormat;
-  finding.set_summary(
-      fmt::format("{} {}, on {} {}{}",
-                  symptom == Symptom::kUnreachable ? "no format passes"
-                                                   : describe_format(format) + " is blocked",
-                  location, pair_count, pair_count == 1 ? "pair" : "pairs",
-                  symptom >= Symptom::kReverseFallback
-                      ? fmt::format(" that fell back to {}",
-                                    format == wire::kNewFormat ? kOldFormatTitle : kNewFormatTitle)
-                      : ""));
+  finding.set_summary(fmt::format(
+      "{} {}, on {} {}{}",
+      symptom == Symptom::kUnreachable ? "no format passes"
+                                       : describe_format(format, vxlan_port) + " is blocked",
+      location, pair_count, pair_count == 1 ? "pair" : "pairs",
+      symptom >= Symptom::kReverseFallback
+          ? fmt::format(" that fell back to {}",
+                        format == wire::kNewFormat ? kOldFormatTitle : kNewFormatTitle)
+          : ""));
   return finding;
 }
 
@@ -59,7 +62,8 @@ Symptom select_symptom(wire::FormatSet answering_formats) {
                                                              : Symptom::kUnreachable;
 }
 
-PathEvidence::PathEvidence(const inventory::Inventory& inventory) {
+PathEvidence::PathEvidence(const inventory::Inventory& inventory)
+    : vxlan_port_(wire::resolve_vxlan_port(inventory::get_vxlan_port(inventory))) {
   absl::flat_hash_map<std::string, size_t> rack_indexes;
   for (const auto& [name, entry] : inventory.get_hosts()) {
     const auto [rack, is_new] = rack_indexes.try_emplace(entry.host.rack(), racks_.size());
@@ -206,7 +210,7 @@ api::PathFinding PathEvidence::describe_scope(Symptom symptom, Scope scope,
                                               std::optional<Scope> alternative,
                                               std::span<const Pair> pairs) const {
   api::PathFinding finding =
-      make_finding(symptom,
+      make_finding(symptom, vxlan_port_,
                    fmt::format("{}_{}", scope.end == kDestination ? "to" : "from",
                                scope.is_host ? "host" : "rack"),
                    pairs.size(),
@@ -249,14 +253,15 @@ std::vector<api::PathFinding> PathEvidence::locate_failures(Symptom symptom) con
   for (; index < pairs.size() && findings.size() + 1 < kMaxFindingCount; ++index) {
     const Pair& pair = pairs[index];
     api::PathFinding& finding =
-        findings.emplace_back(make_finding(symptom, "pair", 1,
+        findings.emplace_back(make_finding(symptom, vxlan_port_, "pair", 1,
                                            fmt::format("from {} to {}", hosts_[pair[kSource]].name,
                                                        describe_host(pair[kDestination]))));
     finding.add_hosts(hosts_[pair[kDestination]].name);
     finding.set_rack(racks_[hosts_[pair[kDestination]].rack].name);
   }
   if (index < pairs.size()) {
-    findings.push_back(make_finding(symptom, "other", pairs.size() - index, "between other hosts"));
+    findings.push_back(
+        make_finding(symptom, vxlan_port_, "other", pairs.size() - index, "between other hosts"));
   }
   return findings;
 }

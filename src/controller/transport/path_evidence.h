@@ -80,6 +80,7 @@ class PathEvidence {
                                   std::span<const Pair> pairs) const;
   std::string describe_host(size_t index) const;
 
+  uint16_t vxlan_port_;
   std::vector<Host> hosts_;
   std::vector<Rack> racks_;
   absl::flat_hash_map<std::string, size_t> indexes_by_name_;
