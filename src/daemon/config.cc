@@ -152,6 +152,9 @@ Config load_config(const std::filesystem::path& path, wire::FormatSet build_form
   config.controller = read_controller(root.get_table("controller"));
   read_uplink_device(root.get_table("uplink"), std::filesystem::absolute(path).parent_path(),
                      config.uplink);
+  if (auto* device = std::get_if<io::UdpUplinkConfig>(&config.uplink.device)) {
+    device->uses_fast_path = config.uses_fast_path;
+  }
   root.reject_unknown_keys();
   return config;
 }

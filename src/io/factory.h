@@ -34,12 +34,15 @@ struct UdpUplinkConfig {
   /// The local port of the VXLAN socket. It is set on a host whose kernel VXLAN devices own the
   /// fleet's port, to which packets are always sent. 0: the fleet's port.
   uint16_t vxlan_receive_port = 0;
+  /// A classifier may send on the lanes too, if the host shares the VXLAN port.
+  bool uses_fast_path = false;
 
   uint16_t get_vxlan_receive_port() const {
     return vxlan_receive_port != 0 ? vxlan_receive_port : wire::get_vxlan_port();
   }
   /// True if VXLAN reaches the socket only through a classifier.
   bool shares_vxlan_port() const { return get_vxlan_receive_port() != wire::get_vxlan_port(); }
+  bool may_have_fast_path() const { return uses_fast_path && shares_vxlan_port(); }
 };
 
 /// What an uplink needs in order to build Ethernet, IPv4 and UDP headers itself.

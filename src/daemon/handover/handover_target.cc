@@ -226,7 +226,7 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
   HostResources host = import_preparation(dependencies, loop, preparation, descriptors);
 
   if (const auto* uplink = std::get_if<io::UdpUplinkConfig>(&dependencies.config.uplink.device);
-      uplink != nullptr && uplink->vxlan_receive_port != wire::get_vxlan_port()) {
+      uplink != nullptr && uplink->shares_vxlan_port()) {
     host.data_plane->get_shared_state().has_outdated_classifier = has_outdated_classifier();
   }
 

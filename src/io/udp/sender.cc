@@ -89,6 +89,14 @@ size_t Sender::send(std::span<const OutboundPacket> packets) {
 void Sender::restore_sockets() {
   for (uint8_t lane = 0; lane < wire::kLaneCount; ++lane) {
     set_fragmentable(lane, false);
+    set_checksum_omitted(lane, false);
+  }
+}
+
+void Sender::set_checksum_omitted(uint8_t lane, bool is_omitted) {
+  if (unchecked_lanes_[lane] != is_omitted) {
+    set_socket_option(sockets_[lane].sender.get(), SOL_SOCKET, SO_NO_CHECK, int{is_omitted});
+    unchecked_lanes_[lane] = is_omitted;
   }
 }
 
@@ -107,6 +115,7 @@ size_t Sender::send_lane(Packets packets) {
         packets, [&](const OutboundPacket* packet) { return !send_raw(lane, *packet); });
   }
   set_fragmentable(packets[0]->lane, packets[0]->is_unleased);
+  set_checksum_omitted(packets[0]->lane, omits_checksums_);
   const int socket = lane.sender.get();
   size_t message_count = 0;
   for (size_t offset = 0; offset < packets.size(); ++message_count) {
@@ -200,10 +209,13 @@ bool Sender::send_raw(const LaneSocket& lane, const OutboundPacket& packet) cons
   uint8_t* payload = wire::write_udp_header(
       datagram.data(), lane.port, wire::get_udp_port(packet.format), get_payload_size(packet));
   copy_bytes(copy_bytes(payload, {packet.header.data(), packet.header_size}), packet.body);
-  wire::Checksum checksum;
-  checksum.add_ipv4_pseudo_header(address_, packet.destination, wire::kProtocolUdp, datagram.size())
-      .add_bytes(datagram);
-  wire::store_big_endian(payload - sizeof(uint16_t), wire::finish_udp_checksum(checksum));
+  if (!omits_checksums_) {
+    wire::Checksum checksum;
+    checksum
+        .add_ipv4_pseudo_header(address_, packet.destination, wire::kProtocolUdp, datagram.size())
+        .add_bytes(datagram);
+    wire::store_big_endian(payload - sizeof(uint16_t), wire::finish_udp_checksum(checksum));
+  }
   const sockaddr_in destination = make_socket_address(packet.destination, 0);
   return ::sendto(lane.sender.get(), bytes.data(), bytes.size(), 0,
                   reinterpret_cast<const sockaddr*>(&destination), sizeof(destination)) >= 0;

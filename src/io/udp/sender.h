@@ -21,12 +21,19 @@ class Sender {
   /// A larger batch is sent in parts.
   static constexpr size_t kMaxPacketCount = 128;
 
-  Sender(wire::Ipv4Address address, const LaneSockets& sockets, bool segmentation_offload)
-      : address_(address), sockets_(sockets), segmentation_offload_(segmentation_offload) {}
+  /// A receiver's GRO keeps no order between the packets with and without a UDP checksum, and a
+  /// classifier sends none. So `omits_checksums` where one may send the same flows. Linux cannot
+  /// segment such packets.
+  Sender(wire::Ipv4Address address, const LaneSockets& sockets, bool segmentation_offload,
+         bool omits_checksums)
+      : address_(address),
+        sockets_(sockets),
+        segmentation_offload_(segmentation_offload && !omits_checksums),
+        omits_checksums_(omits_checksums) {}
 
   /// Returns the number of packets that were dropped.
   size_t send(std::span<const datapath::OutboundPacket> packets);
-  /// Makes all sockets set DF again, as another process expects.
+  /// Makes all sockets set DF and the checksum again, as another process expects.
   void restore_sockets();
 
  private:
@@ -40,6 +47,7 @@ class Sender {
 
   size_t send_lane(Packets packets);
   void set_fragmentable(uint8_t lane, bool is_fragmentable);
+  void set_checksum_omitted(uint8_t lane, bool is_omitted);
   size_t count_segments(Packets packets) const;
   static mmsghdr build_message(Packets packets, Slot& slot, iovec* vectors);
   /// Sends a run that the kernel has refused as a whole.
@@ -50,8 +58,10 @@ class Sender {
   wire::Ipv4Address address_;
   const LaneSockets& sockets_;
   bool segmentation_offload_;
+  bool omits_checksums_;
   /// The lanes whose socket does not set DF.
   std::bitset<wire::kLaneCount> fragmentable_lanes_;
+  std::bitset<wire::kLaneCount> unchecked_lanes_;
   std::array<Slot, kMaxPacketCount> slots_;
   std::array<mmsghdr, kMaxPacketCount> messages_;
   std::array<iovec, 2 * kMaxPacketCount> vectors_;

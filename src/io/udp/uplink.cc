@@ -100,7 +100,8 @@ class UdpUplink final : public Uplink {
 UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportReader* reader)
     : identity_(make_identity(config)),
       sender_(config.address, lane_sockets_,
-              std::get<UdpUplinkConfig>(config.device).segmentation_offload),
+              std::get<UdpUplinkConfig>(config.device).segmentation_offload,
+              std::get<UdpUplinkConfig>(config.device).may_have_fast_path()),
       neighbor_hold_(config.address, sender_),
       ipsec_guard_(config.address, lane_sockets_) {
   const state::UdpUplink& state =
@@ -131,7 +132,7 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
       socket = open_receive_socket(config.address, port, worker_index, config.worker_count,
                                    device.segmentation_offload);
     }
-    if (device.vxlan_receive_port != wire::get_vxlan_port()) {
+    if (device.shares_vxlan_port()) {
       // A classifier marks its punts there.
       set_socket_option(socket.get(), IPPROTO_IP, IP_RECVTTL, 1);
     }
