@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Oversize IPv4 without DF toward a VXLAN device with `dev` must arrive in fragments.
 
-With --control, the device has no `dev`.
+The bridge has a filter, so frames cannot bypass it. With --control, the device has no `dev`.
 """
 
 from adoption_fleet import LinuxGuest, run_scenario, wait_until
@@ -11,6 +11,8 @@ def check_delivery(fleet, is_control):
     guests = []
     for index, host in enumerate(fleet.create_hosts(2), 1):
         host.create_network(100, "" if is_control else "dev eth0")
+        host.run_shell("nft 'add table bridge t; add chain bridge t c { type filter hook forward "
+                       "priority 0; }; add rule bridge t c tcp dport 23 drop'")
         guests.append(LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index))
     sender, receiver = guests
     fleet.apply_guests(*guests)
