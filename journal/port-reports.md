@@ -44,6 +44,30 @@ without KVM, on a loaded machine):
 
 The one echo is the frame that QEMU reads after it has stopped the guest. The other rows follow the guest's downtime, which varies with the load.
 
+## How soon a new VM is reachable
+
+The goal is 200 ms at p99. `tests/discovery/measure_new_vms.py` creates and deletes 200 VMs in turn on three adopted and two unmanaged hosts, all on
+three CPUs. It times each from the first evidence of its address to a round trip with a guest on every host. The goal is **not shown**, because every run
+shared its kernel with other fleets:
+
+| Load average on 32 CPUs | Evidence | Median | p99 |
+|---|---|---|---|
+| 70 to 110 | libvirt | 116 ms | 484 ms |
+| 70 to 110 | First frame | 114 ms | 379 ms |
+| 115 to 140, after the two changes below | libvirt | 119 ms | 1,716 ms |
+| 115 to 140, after the two changes below | First frame | 37 ms | 1,162 ms |
+
+Just after the second pair of runs, one request that only takes the RTNL lock needed 240 ms at p99, and a new port needs several. In 30 samples, the report was
+committed after 2 to 44 ms. The rest is the control thread of `overlayd`, which `strace` showed waiting for RCU grace periods:
+
+| Call | Time | Now |
+|---|---|---|
+| Closing the hold device, after raising a new port's `txqueuelen` | 60 to 80 ms | On another thread |
+| Closing an nftables socket after a deletion | 40 ms | The socket is kept |
+| Closing the relay of the previous, deleted VM | 40 to 70 ms | Unchanged. A new relay may need the same name at once |
+
+The load differed too much to give either change a figure of its own.
+
 ## Wrong guesses
 
 - `network add shop --vni 7` first renamed a reported `vni-7`. That cut off its VMs for good: hosts take a new name for a reuse of the VNI, and drop the

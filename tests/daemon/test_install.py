@@ -37,7 +37,7 @@ def test_systemd_accepts_the_units(prefix):
     units = sorted((prefix / "lib" / "systemd" / "system").iterdir())
     result = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
     subprocess.run(["umount", "/usr/local/sbin"], check=True)
-    assert len(units) == 5 and result.returncode == 0 and "overlay" not in result.stderr
+    assert len(units) == 6 and result.returncode == 0 and "overlay" not in result.stderr
 
 
 def test_schema_of_the_operator_api_compiles_by_itself(prefix, tmp_path):
