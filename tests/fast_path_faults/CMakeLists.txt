@@ -1,0 +1,25 @@
+function(add_fault_test name timeout)
+  cmake_parse_arguments(PARSE_ARGV 2 test "" "CONFIGURATIONS" "ARGUMENTS")
+  add_test(NAME fast_path_faults_${name} CONFIGURATIONS ${test_CONFIGURATIONS}
+    COMMAND ${PROJECT_SOURCE_DIR}/tests/harness/run ${test_ARGUMENTS}
+    WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(fast_path_faults_${name} PROPERTIES LABELS system TIMEOUT ${timeout}
+    ENVIRONMENT OVERLAY_BIN_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endfunction()
+
+add_fault_test(checker 600 ARGUMENTS -k planted_faults)
+add_fault_test(tenants 600 ARGUMENTS -k "equal_addresses and bypass-wire")
+add_fault_test(rules 600 ARGUMENTS -k "rules_and_removals and bypass-wire-switched")
+add_fault_test(sources 600 ARGUMENTS -k "forged_source and bypass-wire-switched")
+add_fault_test(gro 600 ARGUMENTS -k "gro_keeps and bypass-wire")
+add_fault_test(restart 600 ARGUMENTS -k "punt_during and bypass-wire-managed-sender")
+
+foreach(variant bypass-wire bypass-offload bridged-wire bridged-offload)
+  add_fault_test(${variant} 3600 CONFIGURATIONS Extended
+    ARGUMENTS -k "${variant} and not previous_release")
+endforeach()
+
+add_fault_test(upgrade 1200 CONFIGURATIONS Extended ARGUMENTS -k previous_release)
+set_tests_properties(fast_path_faults_upgrade PROPERTIES FIXTURES_REQUIRED previous_release)
+set_property(TEST fast_path_faults_upgrade APPEND PROPERTY
+  ENVIRONMENT PREVIOUS_RELEASE=${PROJECT_BINARY_DIR}/previous-release/bin)
