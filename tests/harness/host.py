@@ -3,7 +3,7 @@
 import json
 import signal
 
-from harness.namespace import BIN_DIRECTORY, Namespace, wait_until
+from harness.namespace import BIN_DIRECTORY, Namespace, run_command, wait_until
 
 
 class Host(Namespace):
@@ -119,7 +119,9 @@ key_file = "{self.credentials}/key.pem"
     def run_adopt(self, command, *arguments, bin_directory=BIN_DIRECTORY, **options):
         if command in ("take-over", "hand-back"):
             arguments += ("--runtime-directory", self.runtime_directory)
-        return self.run_command(
+        # Unlike run_command(), this mounts the host's /sys, which marks a port's random address.
+        return run_command(
+            "ip", "netns", "exec", self.name,
             bin_directory / "overlay-adopt", command, "--host", self.name, *arguments,
             env=self.fleet.environment, **options,
         )
