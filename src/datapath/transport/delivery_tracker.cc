@@ -35,6 +35,17 @@ bool can_deliver(const SentPacket& packet, size_t path_mtu) {
           wire::is_fragmentable(packet.get_bytes()));
 }
 
+/// True if a packet after `start_time` may still be in a kernel behind the marker of `marker_time`.
+/// No count will ever include one without a lease, so that gets only kOffloadReorderTime.
+bool has_uncounted_packet(const SentRing& ring, Time start_time, Time marker_time) {
+  const SentPacket* packet = ring.find_packet_after(start_time);
+  while (packet != nullptr && packet->is_unleased &&
+         packet->sent_at <= marker_time - kOffloadReorderTime) {
+    packet = packet->next;
+  }
+  return packet != nullptr && packet->sent_at <= marker_time;
+}
+
 }  // namespace
 
 DeliveryTracker::~DeliveryTracker() {
@@ -61,9 +72,17 @@ DeliveryTracker::PathLog& DeliveryTracker::get_log(PathId path) {
 std::optional<Time> DeliveryTracker::find_send_time(PathId path, wire::Bytes quote) const {
   const SentRing* ring = find_ring(path);
   const wire::Bytes headers = wire::get_recorded_headers(quote);
-  const SentPacket* packet = ring != nullptr && !quote.empty() ? ring->head : nullptr;
+  const SentPacket* packet =
+      ring != nullptr && quote.size() >= wire::kEthernetHeaderSize ? ring->head : nullptr;
+  uint32_t hashed_size = UINT32_MAX;
+  uint32_t hash = 0;
   for (int count = 0; packet != nullptr && count < kMaxQuoteSearchCount; ++count) {
-    if (std::ranges::equal(wire::get_recorded_headers(packet->get_bytes()), headers)) {
+    // The record of an offloaded packet may lack the checksum that the quote has.
+    if (packet->frame_size != hashed_size) {
+      hashed_size = packet->frame_size;
+      hash = wire::hash_headers(headers, hashed_size);
+    }
+    if (DeliveryReport::get_key(*packet).header_hash == hash) {
       return packet->sent_at;
     }
     packet = packet->next;
@@ -98,7 +117,8 @@ bool DeliveryTracker::add_packet(PathId path, SentPacket packet, const Validated
     advance_time(packet.sent_at, ring.tail != nullptr ? ring.tail->sent_at : kDistantPast);
     log.offloaded_at = packet.sent_at;
   }
-  packet.outer_size = session_.is_unleased() ? 0 : packet.outer_size;
+  packet.is_unleased = session_.is_unleased();
+  packet.outer_size = packet.is_unleased ? 0 : packet.outer_size;
   SentPacket& added = store_.add_packet(ring, std::move(packet), frame);
   if (!added.has_body()) {
     ring.uncopied_until = added.sent_at;
@@ -331,10 +351,8 @@ protocol::MarkerVerdict DeliveryTracker::on_marker_report(const paths::LastFrame
 
   // A marker can overtake a frame inside either kernel, so only the count proves its arrival.
   const Time settled_until = marker_time - kPathTimeout;
-  const SentPacket* recent_packet = ring.find_packet_after(settled_until);
-  const bool has_missing_frames = recent_packet != nullptr && recent_packet->sent_at <= marker_time;
   const bool is_offloaded = log.offloaded_at > settled_until;
-  if (is_offloaded && (has_missing_frames ||
+  if (is_offloaded && (has_uncounted_packet(ring, settled_until, marker_time) ||
                        (log.recent_missing_count != 0 && log.mismatched_at > settled_until))) {
     verdict.drained_until = settled_until;
     verdict.recheck_delay =

@@ -39,6 +39,8 @@ struct SentPacket {
   bool is_repeat = false;
   /// A classifier has sent it, perhaps with a partial checksum.
   bool is_offloaded = false;
+  /// The peer's kernel may have delivered it without a count.
+  bool is_unleased = false;
 
   wire::Bytes get_bytes() const {
     return {reinterpret_cast<const uint8_t*>(this + 1), copied_size};
