@@ -403,7 +403,7 @@ void ControlHandler::run_deferred() {
     deferred_close_.reset();
     for (const auto& [address, peer] : tables_.get_peers()) {
       protocol::InboundPeer& inbound = peer->get_inbound();
-      for (uint8_t worker = 0; worker < inbound.get_worker_count(); ++worker) {
+      for (size_t worker = 0; worker < inbound.get_worker_count(); ++worker) {
         if (inbound.get_worker(worker, context_.now).offload != nullptr) {
           OffloadedPaths(context_.receive_offload, inbound, worker, context_.now)
               .update_grants(responder_);

@@ -176,14 +176,14 @@ SizeLosses::Evidence DeliveryTracker::explain_mismatch(PathLog& log, const Deliv
                                                        const Position& position, Time last_delivery,
                                                        Time arrival_time) {
   const SentRing& ring = log.ring;
-  if (!ring.base_count || !report.get_count()) {
-    return {};
-  }
   const Time sent_at = position.packet->sent_at;
   const bool may_be_counted_earlier = ring.head->sent_at <= log.overtaken_until;
   // A frame that took this long can be overtaken, which a loss would hide from the count.
   if (arrival_time > sent_at + kPathTimeout) {
     advance_time(log.overtaken_until, arrival_time);
+  }
+  if (!ring.base_count || !report.get_count()) {
+    return {};
   }
   const int32_t new_count = wire::get_sequence_distance(*ring.base_count, *report.get_count());
   if (!report.is_counted() || new_count <= 0 || new_count > kMaxCountDistance) {
@@ -227,6 +227,10 @@ bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& re
     for (SentPacket* packet = ring.head; packet != &last; packet = packet->next) {
       size_losses_.add_packet(report.get_path(), *packet, evidence);
     }
+  }
+  if (last.sent_at < log.unmatched_marker_time && log.offloaded_at < last.sent_at) {
+    // The marker has overtaken the frame. So may later frames have, which a loss would hide.
+    advance_time(log.overtaken_until, log.unmatched_marker_time);
   }
   log.base = position->is_end_of(ring) ? Base::kExact
              : position->is_verified   ? Base::kVerified
@@ -370,6 +374,7 @@ protocol::MarkerVerdict DeliveryTracker::on_marker_report(const paths::LastFrame
                                  packet->outer_size > protocol::kMinPathMtu && !packet->is_large();
   }
   if (verdict.missing_frame) {
+    advance_time(log.unmatched_marker_time, marker_time);
     return verdict;
   }
   abandon_packets(report.get_path(), verdict.drained_until,

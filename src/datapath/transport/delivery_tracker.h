@@ -108,6 +108,8 @@ class DeliveryTracker {
     protocol::Time acknowledged_until = protocol::kDistantPast;
     /// The frames up to this time may have overtaken that one.
     protocol::Time overtaken_until = protocol::kDistantPast;
+    /// The time of the last marker that arrived before the path's last frames.
+    protocol::Time unmatched_marker_time = protocol::kDistantPast;
     /// When a classifier last took part, on either side.
     protocol::Time offloaded_at = protocol::kDistantPast;
     /// When the newest frame was sent at which the count differed from the frame's number.

@@ -25,27 +25,22 @@ namespace overlay::datapath {
   }
   const size_t outer_size = wire::kOuterHeaderSize + packet.payload.size();
   CrashLog* log = context.config.crash_log.get();
-  const auto update_snapshot = [&] {
-    if (protocol::InboundSnapshot* snapshot = worker.snapshot.value_or(nullptr)) {
-      snapshot->last_frames[path] = paths.get_last_frame(path);
-    }
-  };
   if (paths.needs_hashes()) [[unlikely]] {
     compat::record_frame_hashes(worker, packet.source, port_offset, path, frame, outer_size, log,
                                 context.now);
-    update_snapshot();
+    worker.update_snapshot(path);
     return true;
   }
   if (context.is_overtaken) [[unlikely]] {
     paths.on_overtaken_frame(path, context.now);
-    update_snapshot();
+    worker.update_snapshot(path);
   } else {
     protocol::HeaderSlot& slot = paths.get_header_slot(path);
     const bool is_repeat = slot.has_headers_of(frame);
     // Large frames have equal headers only in synthetic traffic, and nothing else tells them apart.
     const bool needs_body_hash = is_repeat && frame.size() > slot.headers.size();
     paths.on_frame(path, needs_body_hash ? wire::hash_body(frame) : 0, context.now);
-    update_snapshot();
+    worker.update_snapshot(path);
     slot.set_frame(wire::get_recorded_headers(frame), frame.size(),
                    is_repeat ? slot.repeat_count + 1 : 0, paths.get_last_frame(path).count);
   }

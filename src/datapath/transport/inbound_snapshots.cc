@@ -69,11 +69,14 @@ void restore_snapshot(Context& context, const InboundSnapshot& snapshot,
       [&](PathId path) {
         const protocol::HeaderSlot* slot = worker.paths.get_headers().find_slot(path);
         if (is_complete || snapshot.last_frames[path].fingerprint > wire::kNoFrameFingerprint ||
-            (slot != nullptr && slot->frame_size != 0 &&
+            (slot != nullptr && slot->frame_size != 0 && !slot->is_offloaded &&
              slot->count == snapshot.last_frames[path].count)) {
           worker.paths.set_last_frame(path, snapshot.last_frames[path]);
         }
       });
+  if (!is_complete) {
+    worker.paths.set_provisional_frames(snapshot.last_frames);
+  }
   if (snapshot.stream_id != wire::kNoStreamId) {
     protocol::InboundStream& stream =
         worker.streams.get_stream(snapshot.stream_id, /*is_new=*/false);
@@ -151,13 +154,14 @@ void attach_path(Context& context, wire::Ipv4Address peer, uint8_t worker_index,
                                                      entry.worker == worker_index;
                                             }) -
                        entries.begin();
-  if (index == log.last_headers.size() || worker.paths.is_offloaded()) {
+  if (index == log.last_headers.size()) {
     return;
   }
   protocol::LastHeaders& headers = worker.paths.get_headers();
   const protocol::HeaderSlot* slot = headers.find_slot(path);
   log.last_headers[index] = {peer, worker_index, path,
                              slot != nullptr ? *slot : protocol::HeaderSlot{}};
+  log.last_headers[index].slot.is_offloaded = worker.paths.is_offloaded() ? 1 : 0;
   std::atomic_signal_fence(std::memory_order_seq_cst);
   log.last_headers_count = std::max(entries.size(), index + 1);
   headers.set_slot(path, &log.last_headers[index].slot);

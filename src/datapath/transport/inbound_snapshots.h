@@ -16,7 +16,7 @@ void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_ind
                     protocol::InboundWorker& worker);
 
 /// Call before the first frame of `path` is recorded. It moves the path's header slot to the crash
-/// log, unless that is full or a classifier may deliver later frames.
+/// log, unless that is full.
 void attach_path(Context& context, wire::Ipv4Address peer, uint8_t worker_index,
                  protocol::InboundWorker& worker, protocol::PathId path);
 

@@ -17,13 +17,22 @@ OffloadedPaths::OffloadedPaths(ReceiveOffload* offload, protocol::InboundPeer& p
   }
   // The counts so far may include frames that an earlier process has already reported.
   worker_->offload = std::make_unique<protocol::InboundOffload>();
+  bool has_earlier_record = false;
+  protocol::visit_paths(protocol::kAllPaths, [&](PathId path) {
+    has_earlier_record |=
+        offload->read_deliveries(peer.get_address(), worker_index, path).frame_count != 0;
+  });
+  worker_->paths.start_offload(has_earlier_record);
   protocol::visit_paths(protocol::kAllPaths, [&](PathId path) {
     const OffloadedDeliveries deliveries =
         offload->read_deliveries(peer.get_address(), worker_index, path);
     const bool is_new = worker_->paths.is_after_last_frame(path, deliveries.last_delivered_at, now);
     worker_->offload->frame_counts[path] = deliveries.frame_count - (is_new ? 1 : 0);
+    if (is_new) {
+      // The frames since the previous process's last report are not known either.
+      worker_->paths.invalidate_count(path);
+    }
   });
-  worker_->paths.start_offload();
 }
 
 void OffloadedPaths::collect_deliveries() {
@@ -59,6 +68,7 @@ void OffloadedPaths::collect_deliveries() {
            .headers = deliveries.last_headers},
           new_count != 0 ? std::optional(delivered_at) : std::nullopt, now_,
           deliveries.is_last_on_path);
+      worker_->update_snapshot(path);
     }
   });
 }

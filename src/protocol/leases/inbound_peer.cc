@@ -56,8 +56,10 @@ void InboundPeer::expire_fences(uint8_t worker, Time read_until) {
 
 void InboundPeer::on_kernel_frames(Time now) {
   for (InboundWorker& worker : workers_) {
-    visit_paths(get_format_paths(wire::kOldFormat),
-                [&](PathId path) { worker.paths.on_unknown_frames(path, now); });
+    visit_paths(get_format_paths(wire::kOldFormat), [&](PathId path) {
+      worker.paths.on_unknown_frames(path, now);
+      worker.update_snapshot(path);
+    });
   }
 }
 

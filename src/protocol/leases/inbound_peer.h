@@ -66,6 +66,12 @@ struct InboundWorker {
   /// Call for each lease request that is answered. Returns true if the earlier replies were lost,
   /// so that this one should leave from every source port.
   bool needs_reply_sweep(const wire::ControlMessage& request, Time now);
+  /// Call after a change of the path's last frame.
+  void update_snapshot(PathId path) const {
+    if (InboundSnapshot* saved = snapshot.value_or(nullptr)) {
+      saved->last_frames[path] = paths.get_last_frame(path);
+    }
+  }
   /// Frames may have been delivered without a receipt until `now`.
   void invalidate_receipts(Time now);
 };

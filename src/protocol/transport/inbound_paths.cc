@@ -128,15 +128,28 @@ PathSet InboundPaths::get_identified_paths() const {
 
 void InboundPaths::on_unknown_frames(PathId path, Time now) {
   on_frame(path, 0, now);
-  last_frames_[path].count += kUnknownFrameCount;
+  invalidate_count(path);
 }
 
-void InboundPaths::start_offload() {
+void InboundPaths::invalidate_count(PathId path) { last_frames_[path].count += kUnknownFrameCount; }
+
+void InboundPaths::set_provisional_frames(const std::array<LastFrame, kPathCount>& frames) {
+  provisional_frames_.clear();
+  visit_paths(kAllPaths, [&](PathId path) {
+    provisional_frames_.emplace_back(frames[path], last_frames_[path].count);
+  });
+}
+
+void InboundPaths::start_offload(bool has_earlier_record) {
   is_offloaded_ = true;
+  const auto provisional_frames = std::exchange(provisional_frames_, {});
   visit_paths(kAllPaths, [&](PathId path) {
     if (HeaderSlot* slot = headers_.find_slot(path)) {
-      headers_.set_slot(path, nullptr);
-      headers_.get_slot(path) = std::exchange(*slot, {});
+      slot->is_offloaded = 1;
+    }
+    if (has_earlier_record && !provisional_frames.empty() &&
+        provisional_frames[path].second == last_frames_[path].count) {
+      last_frames_[path] = provisional_frames[path].first;
     }
   });
 }
@@ -166,6 +179,7 @@ void InboundPaths::on_offloaded_frames(PathId path, uint32_t frame_count, const 
   } else if (!delivered_at && slot.frame_size == 0) {
     slot = last;
   }
+  slot.is_offloaded = 1;
   slot.count = frame.count;
 }
 
@@ -335,7 +349,7 @@ void InboundPaths::save(state::Inbound& saved) const {
     saved.add_last_frames(uint64_t{frame.ticks} << 32 | frame.fingerprint);
     saved.add_frame_counts(uint64_t{frame.hash} << 32 | frame.count);
   }
-  visit_paths(is_offloaded_ ? 0 : kAllPaths, [&](PathId path) {
+  visit_paths(kAllPaths, [&](PathId path) {
     if (const HeaderSlot* slot = find_last_headers(path)) {
       state::HeaderSlot& saved_slot = *saved.add_header_slots();
       saved_slot.set_path(path);
@@ -379,15 +393,17 @@ void InboundPaths::restore(const state::Inbound& saved, Time now) {
                    slot.frame_size(), slot.repeat_count(), last_frames_[slot.path()].count);
   }
   if (saved.is_offloaded()) {
+    const std::array<LastFrame, kPathCount> frames = last_frames_;
     // The classifier has gone on since the export. A path that was unused may have had frames too.
     visit_paths(kAllPaths, [&](PathId path) {
       if (last_frames_[path].fingerprint == wire::kNoFrameFingerprint) {
         last_frames_[path].ticks = to_ticks(now);
-        last_frames_[path].count += kUnknownFrameCount;
+        invalidate_count(path);
       } else {
         on_unknown_frames(path, now);
       }
     });
+    set_provisional_frames(frames);
   }
 }
 

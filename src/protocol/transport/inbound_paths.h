@@ -72,8 +72,13 @@ class InboundPaths {
   void on_unknown_frames(PathId path, Time now);
   HeaderSlot& get_header_slot(PathId path) { return headers_.get_slot(path); }
   LastHeaders& get_headers() { return headers_; }
-  /// From now on a classifier may deliver frames too. The header slots leave the crash log.
-  void start_offload();
+  /// `frames` are what the previous process knew while a classifier delivered frames too. They are
+  /// true only together with that classifier's record.
+  void set_provisional_frames(const std::array<LastFrame, kPathCount>& frames);
+  /// From now on a classifier may deliver frames too. If it `has_earlier_record`, the provisional
+  /// frames apply to the paths that have had no frame since.
+  void start_offload(bool has_earlier_record);
+  void invalidate_count(PathId path);
   bool is_offloaded() const { return is_offloaded_; }
   bool is_after_last_frame(PathId path, Time time, Time now) const;
   /// A classifier has delivered `frame_count` more frames, and `last` at `delivered_at`. Without
@@ -146,6 +151,8 @@ class InboundPaths {
   bool needs_hashes_ = false;
   bool is_offloaded_ = false;
   LastHeaders headers_;
+  /// By path: a provisional frame, and the path's count when that was set.
+  std::vector<std::pair<LastFrame, uint32_t>> provisional_frames_;
   std::array<LastFrame, kPathCount> last_frames_;
   /// A fence request needs a later cookie: when a marker last arrived, or a fence was refused.
   std::array<Time, kPathCount> heard_at_;

@@ -14,7 +14,9 @@ namespace overlay::protocol {
 struct HeaderSlot {
   /// The slot is valid only while the path has this count, and `frame_size` is not 0.
   uint32_t count;
-  uint32_t frame_size : 31;
+  uint32_t frame_size : 30;
+  /// A classifier may have delivered later frames.
+  uint32_t is_offloaded : 1;
   /// A classifier has delivered several frames as one packet, and these are the packet's headers.
   uint32_t is_aggregate : 1;
   /// See paths::LastFrame.
