@@ -70,7 +70,8 @@ def test_bridge_filters_apply_while_overlayd_does_not_run(fleet):
         host = guest.host
         assert_fast_path(host, "vxlan")
         host.daemon.send_signal(signal_number)
-        host.run_shell(make_chain("bridge", "forward", f"iifname {guest.port} counter"))
+        host.run_shell(make_chain("bridge", "forward",
+                                  f"iifname {guest.port} ip protocol udp counter"))
         # The lanes close after 3 s. A frame that arrives before then has taken the fast path.
         wait_until(lambda: "packets 0" not in host.run_shell("nft list table bridge t"),
                    "the bridge's rule counts a frame", 2)
