@@ -12,6 +12,7 @@
 #include "bridge/classifier/holds.h"
 #include "bridge/classifier/tunnel.h"
 #include "bridge/classifier/uplink.h"
+#include "bridge/fast_path/receive_relay.h"
 
 using namespace overlay::bridge;
 using namespace overlay::bridge::bpf;
@@ -50,11 +51,19 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       const int action = overlay_bypass_bridge(skb, device->slot, device->vni);
       return action != kContinue ? action : overlay_guest_ingress(skb, device->slot, device->vni);
     }
-    case kRoleRelay:
-      return receive_from_relay(skb, *state, *device);
+    case kRoleRelay: {
+      const int action = receive_from_relay(skb, *state, *device);
+      if (action == TC_ACT_REDIRECT) {
+        overlay_count_relayed(skb, device->vni);
+      }
+      return action;
+    }
     case kRoleTunnel:
       if (get_admitted_verdict(skb) != 0) {
         return overlay_deliver_frame(skb, device->vni);
+      }
+      if ((skb->tc_index & kDeliveryFlag) != 0) {
+        overlay_subtract_relayed(skb);
       }
       if (has_detour_address(skb)) {
         return finish_detour(skb, *state, *device);

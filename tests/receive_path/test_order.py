@@ -77,7 +77,11 @@ def test_frames_follow_a_punt_and_delay_no_other_tenant(fleet):
         other_flow.wait_for_all_frames()
         assert flow.read_numbers() == [0]
     flow.wait_for_all_frames()
-    flow.wait_for_fast_path()
+    # No count is left, so the very next frame needs no overlayd.
+    count = get_counters(host)["kernel_delivered"]
+    flow.send_frame()
+    flow.wait_for_all_frames()
+    assert get_counters(host)["kernel_delivered"] == count + 1
 
 
 def test_punt_waits_for_an_earlier_packet_in_the_kernel(fleet):
