@@ -1,7 +1,5 @@
-// Peer's timers and control messages.
+// Peer's configuration, timers and choice of paths.
 #include "datapath/peer.h"
-
-#include <bit>
 
 #include "datapath/tables.h"
 
@@ -11,8 +9,6 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::Duration;
 using protocol::kNever;
-using protocol::Path;
-using protocol::PathId;
 using protocol::Time;
 using wire::kLaneCount;
 using wire::MessageType;
@@ -26,8 +22,6 @@ constexpr Duration kMaxPathCheckDelay = 6 * kPathCheckInterval;
 constexpr uint32_t kWindowPacketCount = 3071;
 /// A path that fills its window in 30 ms sends this many in protocol::kPathTimeout.
 constexpr size_t kPausedWindowCount = 4;
-/// Preflight gives up a path whose round has been unanswered for this long.
-constexpr Duration kProbeTimeout = 2s;
 
 }  // namespace
 
@@ -53,7 +47,7 @@ Peer::Peer(Context& context, Transmitter& transmitter, PeerSchedule& schedule, c
 void Peer::set_unmanaged(bool is_unmanaged) {
   schema::Host host;
   host.set_unmanaged(is_unmanaged);
-  host.set_underlay_mtu(unmanaged_mtu_);
+  host.set_underlay_mtu(unleased_mtu_.get_configured_mtu());
   configure(host);
 }
 
@@ -78,9 +72,7 @@ void Peer::configure(const schema::Host& host) {
     context_.last_unleased = context_.last_sent[wire::kOldFormat] = context_.now;
   }
   inbound_.set_exempt(host.exempt());
-  unmanaged_mtu_ = host.underlay_mtu() == 0
-                       ? context_.get_link_mtu()
-                       : std::clamp<uint32_t>(host.underlay_mtu(), 576, context_.get_link_mtu());
+  unleased_mtu_.configure(host.underlay_mtu(), context_.get_link_mtu());
   apply_policy();
 }
 
@@ -247,232 +239,6 @@ void Peer::on_unmanaged_traffic() {
   }
 }
 
-void Peer::on_agent_message(const wire::ControlMessage& message) {
-  if (message.is_unmanaged) {
-    return;
-  }
-  const bool was_unleased = session_.is_unleased();
-  session_.on_agent_message();
-  may_be_unmanaged_ = false;
-  const bool has_returned = !wire::is_reply(message.type) && session_.on_peer_request();
-  if (was_unleased != session_.is_unleased() || has_returned) {
-    schedule_now();
-  }
-}
-
-void Peer::send_request(const wire::ControlMessage& request) {
-  wire::ControlMessage message = request;
-  message.incarnation = context_.config.incarnation;
-  message.worker = context_.config.worker_index;
-  message.offered_formats = session_.get_usable_formats();
-  if (message.type == MessageType::kLeaseRequest) {
-    paths::SenderMapping mapping = lanes_.on_lease_request_sent(context_.now);
-    if (may_have_unleased_frames()) {
-      mapping.set_is_receiver_unmanaged(true);
-      message.cookie = notice_cookie_.value_or(message.cookie);
-    }
-    // Without a lease, the next frame follows a reply, which sets `accepts_aliases_`.
-    mapping.set_uses_aliases(!is_unmanaged_ && !session_.is_unleased() &&
-                             (accepts_aliases_ || !session_.has_any_lease(context_.now)));
-    mapping.set_count_seed(tracker_.get_count_seed());
-    mapping.set_stream_id(repair_sender_ != nullptr ? repair_sender_->get_stream_id()
-                                                    : wire::kNoStreamId);
-    mapping.set_round_trip_ms(session_.get_round_trip().get_latest() / 1ms);
-    mapping.set_is_unanswered(session_.is_silent(protocol::kShortSilence, context_.now));
-    protocol::set_payload(message, mapping);
-    // A request in another format says nothing about the port that the frames take.
-    if (session_.get_last_sent(message.format) == session_.get_last_sent()) {
-      reset_heartbeat_countdown();
-    }
-  }
-  if (message.type == MessageType::kMarker && repair_sender_ != nullptr &&
-      wire::has_sequence_option(message.format)) {
-    auto marker = protocol::parse_payload<paths::Marker>(message);
-    marker.set_stream_id(repair_sender_->get_stream_id());
-    marker.set_next_number(
-        repair_sender_->get_next_number(protocol::make_path_id(message.format, message.lane)));
-    protocol::set_payload(message, marker);
-  }
-  if (message.type == protocol::kPathFenceRequest && repair_sender_ != nullptr) {
-    auto fence = protocol::parse_payload<paths::FenceRequest>(message);
-    fence.set_stream_id(repair_sender_->get_stream_id());
-    fence.set_repeatable_paths(fence.paths() & ~get_unrepeatable_paths() &
-                               ~repair_sender_->get_overtaken_paths());
-    protocol::set_payload(message, fence);
-  }
-  if (message.type == protocol::kPathFenceRequest ||
-      message.type == protocol::kMappingFenceRequest) {
-    unleased_barrier_.on_fence_request(context_.now);
-  }
-  // A silent peer must not use up the checks of the others.
-  if (message.type != MessageType::kMarker && !session_.is_retrying()) {
-    context_.budget.on_request_sent(context_.now);
-  }
-  if (message.type == MessageType::kLeaseRequest || message.type == MessageType::kMarker) {
-    transmitter_.add_path_test(address_, message.lane, message.format, message);
-  } else {
-    transmitter_.add_control_message(address_, message.lane, message.format, message);
-  }
-}
-
-void Peer::send_message(MessageType type, std::vector<uint8_t> payload, Time request_time,
-                        unsigned attempt, std::optional<uint8_t> worker) {
-  wire::ControlMessage message = session_.make_routed_request(type, request_time, attempt);
-  message.incarnation = context_.config.incarnation;
-  message.worker = worker.value_or(context_.config.worker_index);
-  message.payload = std::move(payload);
-  transmitter_.add_control_message(address_, message.lane, message.format, message);
-}
-
-void Peer::send_reply(const wire::ControlMessage& request, std::vector<uint8_t> payload) {
-  wire::ControlMessage reply = request;
-  reply.type = static_cast<MessageType>(static_cast<uint8_t>(request.type) + 1);
-  reply.payload = std::move(payload);
-  transmitter_.add_reply(address_, reply);
-}
-
-void Peer::send_stage_notices() {
-  for (const auto& [worker, reply_path] : inbound_.list_recent_workers(context_.now)) {
-    send_stage_notice(worker, reply_path);
-  }
-}
-
-void Peer::send_stage_notice(uint8_t worker_index, PathId path, wire::Cookie cookie) {
-  const wire::Format format = protocol::get_format(path);
-  const bool is_linked = wire::has_format(context_.policy.build_formats, format);
-  transmitter_.add_control_message(
-      address_, protocol::get_port_index(path), is_linked ? format : session_.get_target(),
-      {.type = MessageType::kStageNotice, .worker = worker_index, .cookie = cookie});
-}
-
-void Peer::on_stage_notice(const wire::ControlMessage& notice) {
-  session_.on_stage_notice(context_.now);
-  accepts_aliases_ &= !notice.is_unmanaged;
-  const bool is_about_fence = notice.cookie.incarnation != 0;
-  if (is_about_fence) {
-    notice_cookie_ = notice.cookie;
-    answer_requested_at_ = context_.now;
-  }
-  if (session_.is_unleased() || (is_about_fence && may_have_unleased_frames())) {
-    // The session asks an unmanaged host nothing. A reply that lists a fence closes
-    // `unleased_barrier_`.
-    send_request(
-        session_.make_routed_request(MessageType::kLeaseRequest, context_.now, notice_count_++));
-  }
-}
-
-void Peer::on_reply(const wire::ControlMessage& reply) {
-  collect_offloaded_frames();
-  lanes_.collect_send_times();
-  const Time now = context_.now;
-  session_.get_round_trip().detect_local_pause(timer_deadline_, now);
-  context_.budget.on_reply(now);
-  const auto status = protocol::parse_payload<paths::Status>(reply);
-  if (reply.type == MessageType::kLeaseReply) {
-    on_lease_reply(reply, status);
-  } else if (reply.type == MessageType::kMarkerReply) {
-    on_marker_reply(reply, status);
-  } else if (reply.type == MessageType::kReceiptReply) {
-    size_losses_.on_receipt_reply(reply, now);
-  } else if (reply.type == protocol::kPathFenceReply) {
-    on_path_fence_reply(reply, status);
-  } else if (reply.type == protocol::kMappingFenceReply) {
-    // Only the worker that answers this one's other requests sends its cookie and build.
-    if (reply.is_granted) {
-      session_.on_reply(reply, status.is_overloaded(), context_.now);
-    }
-    lanes_.on_mapping_fence_reply(reply, status, session_, now);
-  } else if (reply.type == MessageType::kStageNotice) {
-    on_stage_notice(reply);
-  }
-  // A probe's reply only adds to its round.
-  if (reply.probe_size == 0) {
-    schedule_now();
-  }
-}
-
-void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& status) {
-  const Time request_time = protocol::get_request_time(reply);
-  notice_cookie_.reset();
-  notice_count_ = 0;
-  session_.on_owner_report(reply.is_unmanaged);
-  supports_loss_repair_ = wire::has_capability(reply.capabilities, wire::Capability::kLossRepair);
-  accepts_offload_ = wire::has_capability(reply.capabilities, wire::Capability::kOffloadedPackets);
-  if (!supports_loss_repair_) {
-    repair_sender_.reset();
-  }
-  accepts_aliases_ = !reply.is_unmanaged;
-  // The session takes this field as permission to send without a lease.
-  reply.is_unmanaged =
-      reply.is_unmanaged && unleased_barrier_.proves_no_fence(status, request_time);
-  if (!reply.is_unmanaged) {
-    on_agent_message(reply);
-  }
-  unleased_barrier_.on_lease_reply(status, request_time, context_.now);
-  session_.on_reply(reply, status.is_overloaded(), context_.now);
-  session_.on_lease_reply(reply, context_.now);
-  lanes_.on_lease_reply(reply, status, session_, context_.now);
-  if (request_time >= session_.get_newest_lease_reply()) {
-    if (repair_sender_ != nullptr) {
-      repair_sender_->on_lease_reply(status, request_time);
-    }
-    const protocol::PathSet incomplete_paths =
-        tracker_.on_lease_reply(status, request_time, context_.now);
-    protocol::visit_paths(status.is_overloaded() ? 0 : incomplete_paths, [&](PathId path) {
-      lanes_.edit_path(path).on_last_frame_mismatch(request_time, session_, context_.now);
-    });
-  }
-  large_frames_.on_lease_reply(request_time, context_.now);
-  // A reply also ends the retransmissions that were to check later frames.
-  protocol::advance_time(checked_until_,
-                         status.is_overloaded() ? protocol::kDistantPast : request_time);
-  if (path_check_at_ == kNever && checked_until_ < session_.get_last_sent()) {
-    schedule_path_check();
-  }
-}
-
-void Peer::on_marker_reply(const wire::ControlMessage& reply, const paths::Status& status) {
-  session_.on_reply(reply, status.is_overloaded(), context_.now);
-  const PathId path = protocol::make_path_id(reply.format, reply.lane);
-  const bool is_fenced = protocol::has_path(status.fenced_paths(), path);
-  protocol::MarkerVerdict verdict;
-  // The kernel of an unmanaged host delivers frames that its overlayd does not see.
-  if (status.last_frames_size() == 1 && status.last_frames(0).path() == path &&
-      !reply.is_unmanaged && !is_fenced) {
-    verdict = tracker_.on_marker_report(status.last_frames(0), protocol::get_request_time(reply),
-                                        context_.now);
-  }
-  lanes_.edit_path(path).on_marker_reply(reply, is_fenced, session_, context_.get_link_mtu(),
-                                         context_.now, verdict);
-}
-
-void Peer::on_uplink_error(const UplinkError& error,
-                           const std::optional<wire::ControlMessage>& request,
-                           wire::Bytes quoted_frame) {
-  if (error.kind == UplinkError::Kind::kPortUnreachable) {
-    session_.on_port_closed(error.format);
-    // The peer is restarting. A frame that reached its next process would make this loss final.
-    const std::optional<Time> sent_at =
-        tracker_.find_send_time(protocol::make_path_id(error.format, error.lane), quoted_frame);
-    if (sent_at && session_.revoke_grants(error.format, *sent_at)) {
-      session_.request_lease(error.format);
-      schedule_now();
-    }
-  }
-  if (error.kind == UplinkError::Kind::kTooBig) {
-    if (large_frames_.on_too_big_hint(protocol::make_path_id(error.format, error.lane),
-                                      context_.now)) {
-      schedule_now();
-    }
-  } else if (request && (request->type == MessageType::kLeaseRequest || session_.is_unleased())) {
-    session_.on_port_unreachable(*request, context_.now);
-    unleased_barrier_.on_probe_reply(protocol::get_request_time(*request), context_.now);
-    schedule_now();
-  } else if (session_.request_heartbeat(error.format, context_.now)) {
-    schedule_now();
-  }
-}
-
 protocol::PathSet Peer::get_unrepeatable_paths() const {
   // The copies would have to wait in the hold pool, whose capacity is extended meanwhile.
   return backlog_.is_nearly_full(tracker_.get_byte_count())
@@ -493,7 +259,7 @@ protocol::LaneDemand Peer::get_lane_demand() const {
       .holding_lanes = backlog_.get_holding_lanes(),
       .large_frame_lanes = backlog_.get_large_frame_lanes(),
       .unconfirmed_paths = large_frames_.get_unconfirmed_paths(),
-      .probed_paths = probed_paths_,
+      .probed_paths = survey_.get_paths(),
       .unrepeatable_paths = get_unrepeatable_paths(),
       .flush_time = flush_time_,
       .flushed_formats = flushed_formats_,
@@ -616,7 +382,7 @@ void Peer::run_protocol() {
 
 Time Peer::send_requests() {
   const Time now = context_.now;
-  update_probed_paths();
+  survey_.update_paths(lanes_, session_, now);
   Time deadline = large_frames_.request_confirmations(now);
   const bool has_receipts = wire::has_capability(capabilities_.value_or(wire::kLocalCapabilities),
                                                  wire::Capability::kPathCounts);
@@ -667,70 +433,6 @@ void Peer::close_lane(uint8_t lane) {
   revoke_offloaded_lanes(1U << lane);
 }
 
-protocol::LaneSet Peer::get_flushed_lanes(Flush& flush) {
-  collect_offloaded_frames();
-  flush_polled_at_ = context_.now;
-  protocol::LaneSet holding_lanes = 0;
-  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
-    holding_lanes |= backlog_.holds_earlier_frame(lane, flush.requested_at) ? 1U << lane : 0;
-  }
-  if (std::exchange(flush.holding_lanes, holding_lanes) != holding_lanes ||
-      flush.sent_at == kNever || backlog_.get_resent_at() >= flush.sent_at) {
-    transmitter_.flush();
-    context_.update_time();
-    flush.sent_at = context_.now;
-  }
-  if (const Time sent_at = std::min(flush.sent_at, session_.get_last_sent());
-      flush.needs_probe && session_.is_unleased() &&
-      !unleased_barrier_.are_frames_drained(sent_at, context_.now)) {
-    context_.update_time();
-    if (unleased_barrier_.poll_drain_probe(sent_at, context_.now)) {
-      send_unleased_probe();
-    }
-    return context_.config.dscp_classes.get_covered_buckets(flush.flushed_lanes);
-  }
-  for (uint8_t lane = 0; lane < kLaneCount; ++lane) {
-    if (protocol::has_lane(flush.holding_lanes | flush.flushed_lanes, lane)) {
-      continue;
-    }
-    // An unmanaged host acknowledges nothing.
-    if (!session_.is_unleased() && !lanes_.is_lane_flushed(lane, session_, flush.sent_at)) {
-      request_flush(wire::kAllFormats, flush.sent_at);
-    } else if (session_.is_unleased() || !size_losses_.has_frames(lane, flush.sent_at)) {
-      // After a move, a too-big signal could no longer be routed.
-      flush.flushed_lanes |= 1U << lane;
-    }
-  }
-  return context_.config.dscp_classes.get_covered_buckets(flush.flushed_lanes);
-}
-
-void Peer::request_flush(wire::FormatSet formats, Time time) {
-  if (flush_time_ < time || (formats & ~flushed_formats_) != 0) {
-    flush_time_ = context_.now;
-    flushed_formats_ |= formats;
-    schedule_now();
-  }
-}
-
-bool Peer::release_format(wire::Format format, Time time) {
-  flush_polled_at_ = context_.now;
-  transmitter_.flush();
-  collect_offloaded_frames();
-  if (session_.revoke_grants(format, time)) {
-    revoke_offloaded_lanes();
-    renewal_times_[format] = protocol::kDistantPast;
-    schedule_now();
-  }
-  // The lease may be one that the peer has granted since.
-  const Time last_sent =
-      std::max(session_.get_last_sent(format), context_.lane_record.get_start_time());
-  const bool is_drained = lanes_.is_flushed(wire::to_set(format), session_, last_sent);
-  if (!is_drained) {
-    request_flush(wire::to_set(format), last_sent);
-  }
-  return is_drained;
-}
-
 bool Peer::needs_route_search() const {
   const Time requested_at = session_.has_peer_asked()
                                 ? std::max(answer_requested_at_, flush_polled_at_)
@@ -752,30 +454,8 @@ void Peer::purge_network(uint32_t vni) {
 }
 
 void Peer::start_probe(uint32_t lane_count) {
-  probe_started_at_ = context_.now;
-  for (wire::Format format : wire::kFormats) {
-    for (size_t port = 0; port < (lane_count == 0 ? kLaneCount : lane_count) && port < kLaneCount &&
-                          wire::has_format(context_.policy.build_formats, format);
-         ++port) {
-      const PathId path = protocol::make_path_id(format, port);
-      lanes_.edit_path(path).get_mtu().start_check();
-      probed_paths_ |= protocol::to_path_set(path);
-    }
-  }
+  survey_.start_survey(context_.policy.build_formats, lane_count, lanes_, context_.now);
   schedule_now();
-}
-
-void Peer::update_probed_paths() {
-  protocol::visit_paths(probed_paths_, [&](PathId id) {
-    const Path& path = lanes_.get_path(id);
-    const bool has_timed_out =
-        path.is_round_in_flight() &&
-        context_.now - std::max(path.get_round_time(), probe_started_at_) >= kProbeTimeout;
-    if (has_timed_out || !path.get_mtu().needs_round() || session_.is_unleased() ||
-        !session_.can_mark(protocol::get_format(id))) {
-      probed_paths_ &= ~protocol::to_path_set(id);
-    }
-  });
 }
 
 }  // namespace overlay::datapath

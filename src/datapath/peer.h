@@ -11,8 +11,10 @@
 #include "datapath/transport/offloaded_lanes.h"
 #include "datapath/transport/repair_sender.h"
 #include "protocol/adopted/unleased_barrier.h"
+#include "protocol/adopted/unleased_mtu.h"
 #include "protocol/leases/inbound_aliases.h"
 #include "protocol/leases/responder.h"
+#include "protocol/transport/path_survey.h"
 #include "protocol/transport/rate_threshold.h"
 #include "wire/inner_frame.h"
 
@@ -194,8 +196,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   void purge_network(uint32_t vni);
 
   void start_probe(uint32_t lane_count);
-  bool is_probing() const { return probed_paths_ != 0; }
-  protocol::Time get_probe_started_at() const { return probe_started_at_; }
+  bool is_probing() const { return survey_.get_paths() != 0; }
+  protocol::Time get_probe_started_at() const { return survey_.get_start_time(); }
 
   /// False if the peer is as a restart would leave it.
   bool has_state() const;
@@ -351,7 +353,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// True if the lane may send the frames of flows that it does not hold.
   bool can_admit_frames(uint8_t lane) const;
   void update_admissions();
-  void update_probed_paths();
 
   void send_on_slow_path(const std::shared_ptr<const Encapsulation>& encapsulation,
                          const ValidatedFrame& frame, uint32_t flow_hash, uint32_t broadcast_id);
@@ -363,7 +364,6 @@ class alignas(64) Peer final : private protocol::RequestSink {
            context_.release_schedule->get_release_time(address_, arrival_time) > context_.now;
   }
   void release_frames();
-  uint16_t get_unleased_mtu() const;
   /// Sends, fragments or refuses `head`, the first frame of `turn`. Returns false if it has to
   /// wait.
   bool release_first_frame(Backlog::Turn turn, const HeldFrame& head);
@@ -398,10 +398,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   bool may_pause_ = false;
   /// The notices since the last lease reply. Each is answered on another route.
   uint8_t notice_count_ = 0;
-  uint16_t unmanaged_mtu_ = 0;
-  /// From ICMP.
-  uint16_t reported_mtu_ = 0;
-  protocol::Time reported_mtu_expiry_ = protocol::kDistantPast;
+  protocol::UnleasedMtu unleased_mtu_;
   std::optional<wire::CapabilitySet> capabilities_;
   /// By its latest lease reply or notice.
   bool accepts_aliases_ = false;
@@ -420,8 +417,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// The last request_answer() for which frames waited.
   protocol::Time frames_waited_at_ = protocol::kDistantPast;
   protocol::Time adoption_checked_at_ = protocol::kDistantPast;
-  protocol::Time probe_started_at_ = protocol::kDistantPast;
-  protocol::PathSet probed_paths_ = 0;
+  protocol::PathSurvey survey_;
   /// From a notice about a fence. Lease requests echo it until one is answered.
   std::optional<wire::Cookie> notice_cookie_;
   protocol::RateThreshold frame_rate_;

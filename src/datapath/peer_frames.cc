@@ -16,8 +16,6 @@ constexpr int kTurnFrameCount = 16;
 constexpr size_t kMaxQuoteSize = 1000;
 /// For a lease, a drain, a search on the lane's path and a scan of the others.
 constexpr int kMaxMeasurementRoundCount = 16;
-/// RFC 1191 section 6.3.
-constexpr protocol::Duration kReportedMtuLifetime = std::chrono::minutes(10);
 
 /// A time after which no frame that the fenced path has delivered was sent.
 Time get_last_delivery(const wire::ControlMessage& reply, const paths::LastFrame& last_frame,
@@ -98,28 +96,21 @@ void Peer::hold_frame(HeldFrame* frame, uint32_t flow_hash, uint32_t broadcast_i
   }
 }
 
-uint16_t Peer::get_unleased_mtu() const {
-  return context_.now < reported_mtu_expiry_ ? std::min(unmanaged_mtu_, reported_mtu_)
-                                             : unmanaged_mtu_;
-}
-
 bool Peer::lower_unleased_mtu(uint16_t mtu) {
-  if (!session_.is_unleased() || mtu < protocol::kMinPathMtu || mtu >= unmanaged_mtu_) {
+  if (!session_.is_unleased() || !unleased_mtu_.on_reported_mtu(mtu, context_.now)) {
     return false;
   }
-  reported_mtu_ = std::min(mtu, get_unleased_mtu());
-  reported_mtu_expiry_ = context_.now + kReportedMtuLifetime;
   update_admissions();
   return true;
 }
 
 uint16_t Peer::get_size_limit(uint8_t lane) const {
-  return session_.is_unleased() ? get_unleased_mtu()
+  return session_.is_unleased() ? unleased_mtu_.get_limit(context_.now)
                                 : lanes_.get_lane_path(lane).get_mtu().get_limit();
 }
 
 uint16_t Peer::get_admitted_size(uint8_t lane) const {
-  return session_.is_unleased() ? get_unleased_mtu()
+  return session_.is_unleased() ? unleased_mtu_.get_limit(context_.now)
                                 : lanes_.get_lane_path(lane).get_mtu().get_trusted_limit();
 }
 
@@ -149,7 +140,7 @@ void Peer::update_pausing() {
 
 Fit Peer::check_size(uint8_t lane, size_t outer_size, Time enqueued_at) {
   if (session_.is_unleased()) {
-    return outer_size <= get_unleased_mtu() ? Fit::kFits : Fit::kTooBig;
+    return outer_size <= unleased_mtu_.get_limit(context_.now) ? Fit::kFits : Fit::kTooBig;
   }
   const Fit fit = lanes_.check_size(lane, outer_size, enqueued_at, session_,
                                     context_.get_link_mtu(), context_.now);

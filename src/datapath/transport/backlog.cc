@@ -158,7 +158,7 @@ bool Backlog::start_release(const protocol::PeerSession& session) {
       network.queue.reachable_until = reachable_until_;
     }
   }
-  window_.advance_window(session.get_answered_until(), context_.now);
+  window_.advance_window(session.get_answered_until(), session.get_answered_route(), context_.now);
   if (context_.is_uplink_stalled && get_holding_lanes() != 0) {
     stalled_since_ = std::min(stalled_since_, context_.now);
     added_count_ = 0;

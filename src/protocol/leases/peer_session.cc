@@ -531,6 +531,8 @@ void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overl
     cookie_ = reply.cookie;
     reply_format_ = reply.reply_format;
     reply_port_ = reply.reply_lane;
+    answered_route_ = make_path_id(reply.format, reply.lane) << 8 |
+                      make_path_id(reply.reply_format, reply.reply_lane);
     peer_build_formats_ = reply.build_formats;
     is_peer_overloaded_ = is_peer_overloaded;
   } else if (reply.cookie.incarnation == cookie_.incarnation) {

@@ -92,6 +92,8 @@ class PeerSession {
   std::pair<wire::Cookie, Time> get_first_cookie() const { return first_cookie_; }
   /// When the newest request that was answered was sent.
   Time get_answered_until() const { return newest_reply_; }
+  /// The paths of that request and of its reply.
+  uint16_t get_answered_route() const { return answered_route_; }
   /// When a reply last ended a silence of the whole peer, which may have been a pause.
   Time get_resumed_at() const { return resumed_at_; }
   const FormatMonitor& get_monitor(wire::Format format) const { return monitors_[format]; }
@@ -188,6 +190,7 @@ class PeerSession {
   /// The path on which the newest reply came.
   std::optional<wire::Format> reply_format_;
   uint8_t reply_port_ = 0;
+  uint16_t answered_route_ = 0;
   wire::FormatSet offered_formats_ = wire::kAllFormats;
   wire::FormatSet peer_build_formats_ = 0;
   uint8_t max_tag_count_ = wire::kMaxTagCount;

@@ -49,6 +49,7 @@ void ReleaseWindow::start_backlog(uint32_t frame_count, Duration age,
   update_held_rate(frame_count, age);
   size_ = get_held_size(base_round_trip_ / 2);
   uncongested_at_ = now;
+  base_route_ = route_;
   start_window(now);
 }
 
@@ -76,12 +77,18 @@ void ReleaseWindow::resize_window(Duration round_trip, Time now) {
   min_round_trip_ = std::min(min_round_trip_, round_trip);
   if (round_trip - base_round_trip_ < target_delay_) {
     uncongested_at_ = now;
+    base_route_ = route_;
   }
-  if (base_round_trip_ == Duration{} || now - uncongested_at_ > kBaseRoundTripTimeout ||
+  // The smallest window builds no queue, so a delay that came with another route is that route's.
+  const bool is_longer_route =
+      route_ != base_route_ && !has_loss_ && size_ <= limit_size(round_trip / kMaxFrameInterval);
+  if (base_round_trip_ == Duration{} || is_longer_route ||
+      now - uncongested_at_ > kBaseRoundTripTimeout ||
       round_trip + target_delay_ < base_round_trip_) {
     base_round_trip_ = round_trip;
     size_ = get_held_size(base_round_trip_ / 2);
     uncongested_at_ = now;
+    base_route_ = route_;
     return;
   }
   base_round_trip_ = std::min(base_round_trip_, round_trip);
@@ -104,7 +111,8 @@ void ReleaseWindow::resize_window(Duration round_trip, Time now) {
   }
 }
 
-void ReleaseWindow::advance_window(Time answered_until, Time now) {
+void ReleaseWindow::advance_window(Time answered_until, uint16_t route, Time now) {
+  route_ = route;
   // The request for the window's end waits for an earlier one's reply, and the queue may be gone.
   if (std::exchange(answered_until_, answered_until) < answered_until &&
       answered_until >= started_at_) {

@@ -22,8 +22,9 @@ class ReleaseWindow {
   /// each window leaves at the rate for the largest `age`.
   void update_held_rate(uint32_t frame_count, Duration age);
   /// Begins the next window once the last one is answered or has timed out. `answered_until` is
-  /// when the newest answered request was sent. Call directly after each reply.
-  void advance_window(Time answered_until, Time now);
+  /// when the newest answered request was sent, and `route` names the paths of that exchange. Call
+  /// directly after each reply.
+  void advance_window(Time answered_until, uint16_t route, Time now);
 
   /// How many frames may leave now.
   uint32_t get_allowance(Time now) const;
@@ -58,6 +59,9 @@ class ReleaseWindow {
   Duration max_age_{};
   /// In frames per second.
   uint64_t held_frame_rate_ = 0;
+  /// That of the newest reply, and that of the last one without a queue.
+  uint16_t route_ = 0;
+  uint16_t base_route_ = 0;
   uint32_t size_ = 1;
   uint32_t sent_count_ = 0;
   bool has_loss_ = false;
