@@ -60,7 +60,7 @@ async def judge_run(lab: Lab, scenario: Scenario, fabric_summary: JsonObject,
     report_path = environment.output_directory / "report.json"
     overflow = sum(result["fabric"]["counters"]["overflow"] for result in results)
     link_delay_us = max(result["fabric"]["counters"]["link_delay_us"]["max"] for result in results)
-    description = _describe_run(lab, scenario, results) | {"final_stage": final_stage}
+    description: JsonObject = _describe_run(lab, scenario, results) | {"final_stage": final_stage}
     report_path.write_text(json.dumps(description, indent=2) + "\n")
     if environment.options.is_profiled:
         print(format_phases(description["measures"]["phases"]), flush=True)
