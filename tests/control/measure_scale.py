@@ -51,7 +51,8 @@ def summarize_times(times_s, start_s):
 
 
 class Measurement:
-    def __init__(self, cluster, host_count, network_count):
+    def __init__(self, cluster, host_count, network_count, absent_options):
+        self.absent_options = absent_options
         self.cluster = cluster
         self.fleets = []
         self.host_count = host_count
@@ -86,10 +87,10 @@ class Measurement:
               flush=True)
 
     @contextlib.contextmanager
-    def run_changes(self, values, *options, controllers=None):
+    def run_changes(self, values, *options):
         command = self.cluster.make_ctl_command(
             "--hosts", self.host_count, "--networks", self.network_count - 1,
-            "--spanning-interval", 25, *options, controllers=controllers)
+            "--spanning-interval", 25, *options, *self.absent_options)
         command["args"][0] = BIN_DIRECTORY / "../tests/bin/change_load"
         with subprocess.Popen(**command, stdout=subprocess.PIPE) as process:
             yield
@@ -102,7 +103,7 @@ class Measurement:
 
     def change_stage(self, values, *arguments):
         start_s = time.monotonic()
-        self.cluster.run_ctl(*arguments, "--wait", "--timeout", 170)
+        self.cluster.run_ctl(*arguments, "--wait", "--timeout", 170, *self.absent_options)
         values.update(confirmed_s=round(time.monotonic() - start_s, 2), assigned_s=summarize_times(
             sum(self.read_totals("stage_times_s"), []), start_s))
 
@@ -126,7 +127,7 @@ class Measurement:
         """Every connection is reset while the controllers go on with 50 changes a second."""
         with self.measure_phase("all hosts reconnect") as values:
             with self.run_changes(values, "--rate", 50, "--duration", 15, "--clients", 64,
-                                  "--skip-absent"):
+                                  *["--skip-absent"] * (not self.absent_options)):
                 time.sleep(2)
                 start_s = time.monotonic()
                 for fleet in self.fleets:
@@ -157,7 +158,8 @@ def measure_fleet(cluster, options):
         options.hosts, options.vms or 60 * options.hosts, network_count,
         min(2 * options.hosts, 10_000)))
     cluster.run_ctl("credentials", cluster.credentials, "--inventory", path)
-    measurement = Measurement(cluster, options.hosts, network_count)
+    absent_options = ["--skip-absent"] * options.one_replica
+    measurement = Measurement(cluster, options.hosts, network_count, absent_options)
     with measurement.measure_phase("apply"):
         cluster.run_ctl("apply", path)
     with contextlib.ExitStack() as stack:
@@ -167,9 +169,10 @@ def measure_fleet(cluster, options):
                 stack.enter_context(MockFleet(
                     cluster, path, "--first", str(index), "--stride", str(FLEET_PROCESS_COUNT),
                     "--active-peers", "100", *["--telemetry"] * options.telemetry))
-                for index in range(FLEET_PROCESS_COUNT)]
+                for index in range(len(cluster.controllers))]
             values["joined_s"] = measurement.wait_for_joins(start_s)
-            cluster.run_ctl("wait", "--timeout", 170)
+            if not options.one_replica:
+                cluster.run_ctl("wait", "--timeout", 170)
         for phase in options.phases:
             getattr(measurement, f"measure_{phase}")()
 
@@ -180,13 +183,17 @@ def main():
     parser.add_argument("--vms", type=int)
     parser.add_argument("--telemetry", action="store_true",
                         help="each host reports 100 active peers every second")
+    parser.add_argument("--one-replica", action="store_true",
+                        help="run one controller and its third of the hosts, which fits four CPUs; "
+                        "the absent hosts rule out the phase rollback")
     parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES)
     options = parser.parse_args()
     with prepare_environment(), tempfile.TemporaryDirectory(prefix="overlay-control-") as directory:
         from control_cluster import Cluster
         cluster = Cluster(Path(directory))
+        replica_count = 1 if options.one_replica else FLEET_PROCESS_COUNT
         try:
-            measure_fleet(cluster.start(member_count=1, controller_count=3), options)
+            measure_fleet(cluster.start(member_count=1, controller_count=replica_count), options)
         finally:
             cluster.stop()
 
