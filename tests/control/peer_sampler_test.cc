@@ -32,7 +32,7 @@ TEST_F(PeerSamplerTest, TheSampleIsEvenlySpacedAmongTheEligiblePeers) {
     std::vector<uint32_t> peers;
     std::ranges::copy_if(all_peers, std::back_inserter(peers), is_eligible);
     std::ranges::sort(peers);
-    std::ranges::rotate(peers, std::ranges::lower_bound(peers, host.host.address()));
+    std::rotate(peers.begin(), std::ranges::lower_bound(peers, host.host.address()), peers.end());
     EXPECT_EQ(sampler.sample_peers(host, 0).addresses, peers) << name;
 
     std::vector<uint32_t> expected(std::min<size_t>(16, peers.size()));

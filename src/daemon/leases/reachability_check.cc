@@ -56,15 +56,16 @@ std::vector<wire::Ipv4Address> select_echo_peers(const schema::ReachabilityComma
     return peers;
   }
   // At even distances, so that the sample covers the racks and asks each host equally often.
-  const auto idle_peers = std::ranges::stable_partition(
-      peers, [&](wire::Ipv4Address peer) { return active_peers.contains(peer); });
+  std::vector<wire::Ipv4Address> selected_peers;
+  std::vector<wire::Ipv4Address> idle_peers;
+  for (const wire::Ipv4Address peer : peers) {
+    (active_peers.contains(peer) ? selected_peers : idle_peers).push_back(peer);
+  }
   const size_t sample_size = std::min<size_t>(command.max_idle_peer_count(), idle_peers.size());
   for (size_t index = 0; index < sample_size; ++index) {
-    idle_peers[static_cast<ptrdiff_t>(index)] =
-        idle_peers[static_cast<ptrdiff_t>(index * idle_peers.size() / sample_size)];
+    selected_peers.push_back(idle_peers[index * idle_peers.size() / sample_size]);
   }
-  peers.resize(peers.size() - idle_peers.size() + sample_size);
-  return peers;
+  return selected_peers;
 }
 
 ReachabilityCheck::ReachabilityCheck(const schema::ReachabilityCommand& command,
