@@ -174,20 +174,21 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
   session_.on_reply(reply, status.is_overloaded(), context_.now);
   session_.on_lease_reply(reply, context_.now);
   lanes_.on_lease_reply(reply, status, session_, context_.now);
+  bool is_conclusive = !status.is_overloaded();
   if (request_time >= session_.get_newest_lease_reply()) {
     if (repair_sender_ != nullptr) {
       repair_sender_->on_lease_reply(status, request_time);
     }
-    const protocol::PathSet incomplete_paths =
+    const DeliveryTracker::LeaseVerdict verdict =
         tracker_.on_lease_reply(status, request_time, context_.now);
-    protocol::visit_paths(status.is_overloaded() ? 0 : incomplete_paths, [&](PathId path) {
+    is_conclusive &= verdict.undecided_paths == 0;
+    protocol::visit_paths(status.is_overloaded() ? 0 : verdict.incomplete_paths, [&](PathId path) {
       lanes_.edit_path(path).on_last_frame_mismatch(request_time, session_, context_.now);
     });
   }
   large_frames_.on_lease_reply(request_time, context_.now);
   // A reply also ends the retransmissions that were to check later frames.
-  protocol::advance_time(checked_until_,
-                         status.is_overloaded() ? protocol::kDistantPast : request_time);
+  protocol::advance_time(checked_until_, is_conclusive ? request_time : protocol::kDistantPast);
   if (path_check_at_ == kNever && checked_until_ < session_.get_last_sent()) {
     schedule_path_check();
   }

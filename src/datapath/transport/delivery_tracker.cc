@@ -182,7 +182,7 @@ SizeLosses::Evidence DeliveryTracker::explain_mismatch(PathLog& log, const Deliv
   if (arrival_time > sent_at + kPathTimeout) {
     advance_time(log.overtaken_until, arrival_time);
   }
-  if (!ring.base_count || !report.get_count()) {
+  if (!ring.base_count || !report.get_count() || ring.head->is_unleased) {
     return {};
   }
   const int32_t new_count = wire::get_sequence_distance(*ring.base_count, *report.get_count());
@@ -194,10 +194,13 @@ SizeLosses::Evidence DeliveryTracker::explain_mismatch(PathLog& log, const Deliv
     log.recent_missing_count = 0;
   }
   if (std::cmp_greater(new_count, position.ring_frame_count)) {
-    // These are late frames that earlier counts have lacked, or frames from behind `position`.
+    // These are late frames that earlier counts have lacked, or frames from behind `position`. In
+    // the path's first report, they are taken for the last ones of the previous process.
     const uint32_t excess_count = new_count - position.ring_frame_count;
     advance_time(log.overtaken_until,
-                 excess_count > log.recent_missing_count ? last_delivery : kDistantPast);
+                 excess_count > log.recent_missing_count && log.acknowledged_until != kDistantPast
+                     ? last_delivery
+                     : kDistantPast);
     log.recent_missing_count -= std::min(excess_count, log.recent_missing_count);
     return {};
   }
@@ -248,7 +251,8 @@ bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& re
   return true;
 }
 
-PathSet DeliveryTracker::on_lease_reply(const paths::Status& status, Time request_time, Time now) {
+DeliveryTracker::LeaseVerdict DeliveryTracker::on_lease_reply(const paths::Status& status,
+                                                              Time request_time, Time now) {
   if (std::exchange(count_seed_, status.count_seed()) != status.count_seed()) {
     count_seed_received_at_ = now;
     visit_paths(logged_paths_, [&](PathId path) {
@@ -267,7 +271,8 @@ PathSet DeliveryTracker::on_lease_reply(const paths::Status& status, Time reques
   });
   // The reply omits the last frame of an idle path, and its idle time hides the loss of a frame
   // that closely followed that one.
-  PathSet incomplete_paths = ~unidentified_paths_ & select_paths([&](const SentRing& ring) {
+  LeaseVerdict verdict;
+  verdict.incomplete_paths = ~unidentified_paths_ & select_paths([&](const SentRing& ring) {
     return ring.tail != nullptr && now - ring.tail->sent_at > protocol::kLeaseDuration / 2;
   });
   for (const paths::LastFrame& last_frame : status.last_frames()) {
@@ -292,10 +297,15 @@ PathSet DeliveryTracker::on_lease_reply(const paths::Status& status, Time reques
     }
     if (report.has_key() || report.is_offloaded()) {
       unidentified_paths_ &= report.has_key() ? ~to_path_set(path) : protocol::kAllPaths;
-      incomplete_paths |= log.ring.tail != nullptr ? to_path_set(path) : 0;
+      // A request can overtake the last frames inside either kernel, as while GRO holds them.
+      const bool may_be_overtaken = log.ring.head != nullptr &&
+                                    log.offloaded_at >= log.ring.head->sent_at &&
+                                    log.ring.head->sent_at > request_time - kOffloadQueueTime;
+      (may_be_overtaken ? verdict.undecided_paths : verdict.incomplete_paths) |=
+          log.ring.tail != nullptr ? to_path_set(path) : 0;
     }
   }
-  return incomplete_paths;
+  return verdict;
 }
 
 void DeliveryTracker::abandon_packets(PathId path, Time time, bool are_lost) {

@@ -64,9 +64,15 @@ class DeliveryTracker {
   /// True if a report since the last call has shown a lost frame before a delivered one.
   bool take_gap_flag() { return std::exchange(has_found_gap_, false); }
 
-  /// Frees the packets that `status` acknowledges. Returns the paths whose last frame it lacks.
-  protocol::PathSet on_lease_reply(const paths::Status& status, protocol::Time request_time,
-                                   protocol::Time now);
+  /// The paths whose last frames a lease reply lacks.
+  struct LeaseVerdict {
+    protocol::PathSet incomplete_paths = 0;
+    /// Those frames are so recent that only another reply can tell.
+    protocol::PathSet undecided_paths = 0;
+  };
+  /// Frees the packets that `status` acknowledges.
+  LeaseVerdict on_lease_reply(const paths::Status& status, protocol::Time request_time,
+                              protocol::Time now);
   /// Settles the packets before the marker of `marker_time`. If the last of them are missing, they
   /// stay for a fence, unless none fits the path or LaneTable::should_repeat() is false.
   protocol::MarkerVerdict on_marker_report(const paths::LastFrame& last_frame,

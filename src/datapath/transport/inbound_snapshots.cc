@@ -122,7 +122,9 @@ void write_snapshot(Context& context, wire::Ipv4Address peer, uint8_t worker_ind
   std::atomic_signal_fence(std::memory_order_seq_cst);
   snapshot.worker = worker_index;
   snapshot.count_seed = worker.paths.get_count_seed();
-  snapshot.answered_incarnation = worker.answered_incarnation;
+  // The snapshot has room for one stream, so the next process must take no other for a new one.
+  snapshot.answered_incarnation =
+      worker.streams.get_all().size() > 1 ? 0 : worker.answered_incarnation;
   const protocol::InboundStream stream = worker.streams.get_all().empty()
                                              ? protocol::InboundStream{}
                                              : worker.streams.get_all().front();
