@@ -52,3 +52,32 @@ Sources are published ahead of their traffic, unlike the transmit path's routes.
 | A restart lost up to 2,300 datagrams of a pair | They followed one punt into the closed socket | The classifier looks the socket up before it makes a packet follow |
 | A handover from 0.4.0 corrupted 215 ms of datagrams behind veth | Peers used their classifiers while the old programs, which finish no checksums, were still attached | The capability `kOffloadedPackets` is withheld until they are replaced |
 | 1 to 18 of 100,000 datagrams were reordered behind GRO | GRO held `overlayd`'s packet, which had a UDP checksum, and passed the classifier's next one, which had none | `overlayd` sends no checksum on such a host, and so loses UDP segmentation offload there. Turning `UDP_GRO` off at the receiver would not have helped a kernel VXLAN receiver |
+| Rare false fences remained on paths with broadcasts | A later punt was delivered in the same 65 µs tick as the kernel's last packet, and lost the tie | The flag decides the tie |
+
+One more race was closed without being observed. A frame that `overlayd` has written to a relay still crosses a CPU's backlog, and before Linux 6.5 that waits for a runnable `ksoftirqd`.
+The classifier therefore counts it as a punt until it reaches the VXLAN device.
+
+## Measurements
+
+All are from Linux 7.3 and veth links, on a machine with a load of 60 to 130 on 32 CPUs.
+
+The CPU time for one received 64-byte UDP frame was measured in the injecting thread, which runs the whole receive path up to the guest's TAP device and includes the injection.
+The figures are medians of 15 alternations with a stock host.
+
+| Path | Time, divided by kernel VXLAN's |
+|---|---|
+| Bypass, VXLAN from an unmanaged peer | 0.59 |
+| Bypass, Geneve with two tags and the path's counts | 0.61 |
+| Bridged, with one nftables rule on the bridge, either format | 1.6 |
+
+On the bypass, the admission takes 7% of the samples and the other BPF code about as much, so little is left to tune. On the bridged path, BPF takes 9%, the outer IP stack and the VXLAN device 11%,
+and the raw socket of [the redirect](socket-redirect.md) 5%. nftables takes 20%, and all but one of its rules are Overlay's own: five `inet` chains, which `br_netfilter` makes each frame pass twice, and those of the bridge.
+
+Ten punts were injected into an iperf3 stream of about 8 Gbit/s, five of them while `overlayd` was paused for 20 ms. Nine times the stream returned to the kernel by itself, after 47 to 639 segments.
+Once it needed the overload rule, which dropped 720 segments. There was no retransmission timeout.
+
+## Not done
+
+- **Decapsulating at the uplink for a bridged port** would save the 16% of the outer stack and the raw socket, and one pass of the `inet` chains. The frame would then wait in the backlog, and an aggregate of the same flow in the GRO cell, so each group needs a third count.
+- **One Geneve stream of wire-sized packets** reaches 0.7 of the kernel's rate per core, because nothing merges its packets before the classifier. A Geneve device on port 6081 would give them GRO, but this kernel has none to measure with.
+  Giving GRO's lookup the VXLAN socket does not work, because that parser takes the option for the inner header.

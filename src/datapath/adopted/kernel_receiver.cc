@@ -220,7 +220,9 @@ OffloadedDeliveries KernelReceiver::read_deliveries(wire::Ipv4Address peer, uint
           .last_frame_size = is_consistent ? deliveries->last_frame_size : 0,
           .last_segment_count = deliveries->last_segment_count,
           .last_headers = deliveries->last_headers,
-          .is_last_on_path = is_consistent && is_recent && deliveries->has_later_punt == 0};
+          .is_last_on_path = is_consistent && is_recent
+                                 ? std::optional(deliveries->has_later_punt == 0)
+                                 : std::nullopt};
 }
 
 }  // namespace overlay::datapath

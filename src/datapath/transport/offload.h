@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "protocol/transport/path_id.h"
 #include "wire/frame_sample.h"
@@ -74,9 +75,9 @@ struct OffloadedDeliveries {
   /// A UDP aggregate has the size and the payload of its last datagram, behind its own headers.
   uint32_t last_segment_count = 1;
   std::array<uint8_t, kRecordedHeadersSize> last_headers = {};
-  /// That packet has arrived after all that the worker has got from the path, even after those that
-  /// the worker has delivered later.
-  bool is_last_on_path = false;
+  /// Whether that packet has arrived after all that the worker gets from the path, whichever was
+  /// delivered first. Empty if only the times can tell.
+  std::optional<bool> is_last_on_path = std::nullopt;
 };
 
 /// One worker's classifier for received frames. `sender_worker` is the peer's worker, which the

@@ -47,7 +47,7 @@ void OffloadedPaths::collect_deliveries() {
         std::exchange(worker_->offload->frame_counts[path], deliveries.frame_count);
     // A read during a delivery can have the count without the headers.
     const bool is_incomplete = protocol::has_path(worker_->offload->incomplete_paths, path);
-    if (new_count == 0 && !is_incomplete && !deliveries.is_last_on_path) {
+    if (new_count == 0 && !is_incomplete && deliveries.is_last_on_path != true) {
       return;
     }
     const bool has_headers = deliveries.last_frame_size >= wire::kEthernetHeaderSize;

@@ -161,17 +161,20 @@ bool InboundPaths::is_after_last_frame(PathId path, Time time, Time now) const {
 
 void InboundPaths::on_offloaded_frames(PathId path, uint32_t frame_count, const HeaderSlot& last,
                                        std::optional<Time> delivered_at, Time now,
-                                       bool is_last_on_path) {
+                                       std::optional<bool> is_last_on_path) {
   LastFrame& frame = last_frames_[path];
   HeaderSlot& slot = headers_.get_slot(path);
   const bool is_current = slot.count == frame.count;
   frame.count += frame_count;
-  if (delivered_at && (is_after_last_frame(path, *delivered_at, now) ||
+  // The worker can deliver a later frame within the same tick.
+  const bool is_followed =
+      is_last_on_path == false && delivered_at && to_ticks(*delivered_at) == frame.ticks;
+  if (delivered_at && ((is_after_last_frame(path, *delivered_at, now) && !is_followed) ||
                        frame.fingerprint == wire::kNoFrameFingerprint)) {
     frame = {is_after_last_frame(path, *delivered_at, now) ? to_ticks(*delivered_at) : frame.ticks,
              wire::kUnknownFingerprint, 0, frame.count};
     slot = last;
-  } else if (is_last_on_path) {
+  } else if (is_last_on_path == true) {
     frame = {frame.ticks, wire::kUnknownFingerprint, 0, frame.count};
     slot = last;
   } else if (!is_current) {

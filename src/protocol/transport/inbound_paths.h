@@ -82,11 +82,11 @@ class InboundPaths {
   bool is_offloaded() const { return is_offloaded_; }
   bool is_after_last_frame(PathId path, Time time, Time now) const;
   /// A classifier has delivered `frame_count` more frames, and `last` at `delivered_at`. Without
-  /// that time, `last` completes an earlier call in which it was empty. With `is_last_on_path`,
-  /// `last` has arrived after the worker's own last frame, whenever that was delivered.
+  /// that time, `last` completes an earlier call in which it was empty. `is_last_on_path`
+  /// says whether `last` has arrived after the worker's frames, if that is known.
   void on_offloaded_frames(PathId path, uint32_t frame_count, const HeaderSlot& last,
                            std::optional<Time> delivered_at, Time now,
-                           bool is_last_on_path = false);
+                           std::optional<bool> is_last_on_path = std::nullopt);
   const LastFrame& get_last_frame(PathId path) const { return last_frames_[path]; }
   /// Never longer than the true one.
   Duration get_idle_time(PathId path, Time now) const;
