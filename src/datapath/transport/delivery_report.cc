@@ -149,6 +149,20 @@ std::optional<DeliveryReport::Position> DeliveryReport::find_counted_position(
   return std::nullopt;
 }
 
+std::optional<DeliveryReport::Position> DeliveryReport::find_complete_position(
+    const SentRing& ring, uint32_t late_count) const {
+  if (ring.tail == nullptr || !ring.base_count || !get_count() || !is_counted()) {
+    return std::nullopt;
+  }
+  uint32_t frame_count = 0;
+  for (const SentPacket* packet = ring.head; packet != nullptr; packet = packet->next) {
+    frame_count += packet->frame_count;
+  }
+  return report_.count() - *ring.base_count - frame_count <= late_count
+             ? std::optional(Position{ring.tail, ring.tail->frame_count, frame_count})
+             : std::nullopt;
+}
+
 std::optional<DeliveryReport::Position> DeliveryReport::find_newest_match(
     const SentRing& ring, protocol::Time last_delivery) const {
   std::optional<Position> position;

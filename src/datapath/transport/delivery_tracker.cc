@@ -168,6 +168,11 @@ std::optional<DeliveryTracker::Position> DeliveryTracker::find_position(
       !report.has_nearby_match(ring, *counted, last_delivery)) {
     return counted;
   }
+  if (ring.head != nullptr && log.offloaded_at >= ring.head->sent_at) {
+    if (const auto end = report.find_complete_position(ring, log.recent_missing_count)) {
+      return end;
+    }
+  }
   const std::optional<Position> newest = report.find_newest_match(ring, last_delivery);
   return !newest && report.get_key().is_same_frame(log.acknowledged_key) ? Position{} : newest;
 }

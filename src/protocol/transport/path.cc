@@ -52,7 +52,9 @@ void Path::on_idle_report(Duration idle_time, Time request_time, const PeerSessi
 }
 
 void Path::on_last_frame_mismatch(Time request_time, const PeerSession& session, Time now) {
-  if (has_own_frames_ && last_sent_ < request_time && !is_drained(session) &&
+  // The request may have taken a faster path than the frames.
+  const Duration transit_time = health_ == Health::kSlow ? round_trip_ : Duration{};
+  if (has_own_frames_ && last_sent_ + transit_time < request_time && !is_drained(session) &&
       now - last_sent_ <= kMaxSuspectAge) {
     on_loss_reported();
   }
