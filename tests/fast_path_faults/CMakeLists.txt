@@ -17,6 +17,8 @@ add_fault_test(restart 600 ARGUMENTS -k "punt_during and bypass-wire-managed-sen
 foreach(variant bypass-wire bypass-offload bridged-wire bridged-offload)
   add_fault_test(${variant} 3600 CONFIGURATIONS Extended
     ARGUMENTS -k "${variant} and not previous_release")
+  # Its bulk TCP would take the CPUs of other tests' generators.
+  set_tests_properties(fast_path_faults_${variant} PROPERTIES PROCESSORS 4)
 endforeach()
 
 add_fault_test(upgrade 1200 CONFIGURATIONS Extended ARGUMENTS -k previous_release)

@@ -406,3 +406,42 @@ def test_gro_keeps_the_order_of_a_punted_frame_and_the_next(trial):
     flows.wait_for_sent(20000)
     trial.wait_for_fast_path(first.host, directions=["sent"], min_share=0.3)
     trial.check_traffic()
+
+
+def test_receiver_restart_keeps_punted_frames(trial):
+    first, second = (LinuxGuest(host) for host in trial.create_hosts(2))
+    trial.fleet.apply_inventory()
+    # Like a managed sender that has not paused yet, an unmanaged one sends nothing again.
+    trial.adopt_fleet("legacy", second.host)
+    flows = trial.start_flows(first, second, rate=500, flow_count=2,
+                              addresses=("10.100.0.255", "ff02::1"))
+    flows.wait_for_progress()
+    trial.log_step("restart")
+    second.host.stop_daemon()
+    flows.wait_for_sent(16)
+    second.host.start_daemon()
+    flows.wait_for_progress()
+    trial.check_traffic()
+
+
+@STAGES
+@pytest.mark.parametrize("count", [5000, 7000])
+def test_backlog_of_a_long_restart_arrives_in_order(trial, stage, count):
+    first, second = trial.create_pair(stage)
+    trial.start_traffic(first, second)
+    expired_intervals = []
+    for _ in range(2):
+        trial.flows[0].wait_for_sent(4000)
+        trial.wait_for_fast_path()
+        stop_time = trial.log_step("stop")
+        second.host.stop_daemon()
+        trial.flows[0].wait_for_sent(count)
+        trial.log_step("start")
+        second.host.start_daemon()
+        # A sender holds a frame for 6 s. The interval is empty after a shorter restart.
+        expired_intervals.append((stop_time, trial.log_step("live") - 6))
+    trial.wait_for_fast_path()
+    toward_host, from_host = trial.finish_traffic()
+    trial.check_records([toward_host], lossy_intervals=expired_intervals)
+    # The leases of the stopped host end meanwhile.
+    trial.check_records([from_host], lossy_intervals=[(0, float("inf"))])
