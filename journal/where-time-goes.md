@@ -86,3 +86,7 @@ Options for the probes that were not built:
 
 A valid run needs machines that keep their CPUs. The last one lost 98,289 frames, and its two fabrics that overflowed account for 30,291 packets. The first 40 listed losses are all
 of h77, on one of those two machines, and begin with its `take-over`. The rest are untraced. 115 oversize frames got no signal or one that was up to 13 s late, most of them in the switch of 360 hosts.
+
+## One idle machine
+
+The next question is whether 40 adopted hosts and `thousand-local.toml` pass on 32 cores that run nothing else. One machine answers it.

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import math
 import time
 from collections.abc import Awaitable, Iterable
 from dataclasses import dataclass, field
@@ -16,6 +17,9 @@ from .processes import Supervisor
 from .schema import Release, UnderlayTable
 
 T = TypeVar("T")
+
+KERNEL_FPS_PER_THREAD = 36_000
+MAX_KERNEL_THREADS = 32
 
 
 @dataclass
@@ -74,6 +78,14 @@ class Environment:
 
     def select_local(self, names: Iterable[str]) -> list[str]:
         return [name for name in names if self.get_machine_index(name) == self.machines.index]
+
+    def count_kernel_threads(self, fps: float) -> int:
+        """Returns the generators, and the fabric threads, that each machine needs for the hosts
+        that start on kernel VXLAN. A write to a TAP device runs such a host's whole data path."""
+        hosts = self.fleet.hosts.values()
+        machine_count = self.machines.count - int(self.options.is_control_dedicated)
+        share = sum(host.build == "stock" for host in hosts) / len(hosts) / machine_count
+        return max(1, min(MAX_KERNEL_THREADS, math.ceil(fps * share / KERNEL_FPS_PER_THREAD)))
 
     def add_record(self, record_type: str, time_ns: int, **keys: Any) -> JsonObject:
         """Appends an event of this machine to the history that overlay-check reads."""

@@ -18,18 +18,18 @@ class Fabric:
         self._socket_path = sandbox.WORK_DIRECTORY / "fabric.sock"
         self._socket = JsonSocket("overlay-fabric", self._announce_match)
 
-    async def start(self) -> None:
+    async def start(self, fps: float) -> None:
         """The namespaces of this machine's endpoints must exist."""
         environment = self._environment
         self._directory.mkdir()
         config_path = self._directory / "config.json"
-        config_path.write_text(json.dumps(self._build_config()))
+        config_path.write_text(json.dumps(self._build_config(fps)))
         self.process = environment.supervisor.start_lab_tool(
             "fabric", [environment.get_program("overlay-fabric"), "--config", config_path], None)
         await self.process.wait_until_ready()
         await self._socket.connect(self._socket_path)
 
-    def _build_config(self) -> JsonObject:
+    def _build_config(self, fps: float) -> JsonObject:
         environment = self._environment
         underlay, machines = environment.underlay, environment.machines
         addresses = {name: host.address for name, host in environment.fleet.hosts.items()}
@@ -37,7 +37,8 @@ class Fabric:
         config = {
             "version": 1, "seed": environment.options.seed,
             "control_socket": str(self._socket_path), "output_directory": str(self._directory),
-            "thread_count": underlay.threads, "clock_offset_ns": environment.clock_offset_ns,
+            "thread_count": underlay.threads or environment.count_kernel_threads(fps),
+            "clock_offset_ns": environment.clock_offset_ns,
             **to_json_object(underlay, "threads", "on_link"),
             "endpoints": [self._build_endpoint(*item) for item in addresses.items()],
         }

@@ -53,14 +53,14 @@ class Lab:
         nodes: dict[str, Node] = {**self.hosts, **self.control_plane.nodes}
         return [nodes[name] for name in names if name in nodes]
 
-    async def start(self, own_disk_hosts: set[str], fake_clock_hosts: set[str]) -> None:
+    async def start(self, own_disk_hosts: set[str], fake_clock_hosts: set[str], fps: float) -> None:
         """Returns once every present host is live and every guest is connected."""
         environment = self.environment
         fleet, machines = environment.fleet, environment.machines
         for name in environment.select_local([*fleet.hosts, *fleet.control_addresses]):
             sandbox.create_namespace(name)
         await asyncio.gather(self._create_hosts(own_disk_hosts, fake_clock_hosts),
-                             self.control_plane.create_credentials(), self.fabric.start())
+                             self.control_plane.create_credentials(), self.fabric.start(fps))
         environment.print_progress(f"underlay ready for {len(self.hosts)} hosts on this machine")
         present_hosts = [name for name in self.hosts if fleet.hosts[name].present]
         await self.guest_devices.create_devices(self.inventory.list_vms(present_hosts))

@@ -157,7 +157,7 @@ class UnderlayTable:
     mtu: Mtu = 1600
     paths: list[UnderlayPath] = field(default_factory=lambda: [UnderlayPath()])
     on_link: bool = False
-    threads: Annotated[int, Range(1, 32)] = 1
+    threads: Annotated[int, Range(1, 32)] | None = None
     spin_us: Microseconds | None = None
     poll_interval_us: Microseconds | None = None
     link_batch_us: Microseconds | None = None

@@ -118,7 +118,8 @@ class Session:
         if self._server is not None and len(fleet.hosts) <= MAX_OWN_DISK_HOSTS:
             own_disk_hosts = set(fleet.hosts)
         await lab.traffic.start(table.background, table.streams, max(table.duration_s, 30))
-        await lab.start(own_disk_hosts, scenario.validation.fake_clock_hosts)
+        await lab.start(own_disk_hosts, scenario.validation.fake_clock_hosts,
+                        table.background.fps if table.background else 0)
         if self._machines.is_leader:
             await lab.control_plane.check_overlayctl("wait", "--connected")
         await run_sequence(table.setup, self._context)

@@ -42,9 +42,12 @@ class Traffic:
         self._directory.mkdir()
         self.plan_path.write_text(json.dumps(self._build_plan(background, streams, duration_s)))
         hosts = environment.select_local(environment.fleet.hosts)
-        fps = (background.fps if background else 0) * len(hosts) / len(environment.fleet.hosts)
+        fleet_fps = background.fps if background else 0
+        fps = fleet_fps * len(hosts) / len(environment.fleet.hosts)
         count = max(math.ceil(len(self._inventory.list_vms(hosts)) / VMS_PER_GENERATOR),
-                    environment.options.generator_count or math.ceil(fps / FPS_PER_GENERATOR), 1)
+                    environment.options.generator_count or max(
+                        math.ceil(fps / FPS_PER_GENERATOR),
+                        environment.count_kernel_threads(fleet_fps)))
         count = min(count, len(hosts))
         options = ["--hugepages"] if environment.options.hugepages else []
         if background and background.poll_interval_us is not None:
