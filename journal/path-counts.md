@@ -53,3 +53,11 @@ CPUs and GRO also reorder frames of different flows. A loss and one such swap to
 ## What release 0.4.0 still needs
 
 As a sender it needs the hashes and digests, which the receiver computes from its first request on. As a receiver it reports them, and `compat/frame_hashes` finds them in the ring. Its receipts are no longer read.
+
+## Found on the fast path
+
+- Frames without a lease are in no count, so each adoption made its senders wait the whole 110 ms. They now get 1 ms. In `cutover.toml`, the longest delay without a fault fell from 134 to 17 ms, in one run each.
+- After the receiver's restart the count is unknown, and a late original was taken for the path's last frame. `restart-after-detour-repeats-frames-without-repair` repeated 3 frames. The delay of that frame now counts as evidence without a count too.
+- A restarted receiver distrusted the classifier's record and its own crash log, because neither alone has the last frame. It now takes the later one, if the classifier has kept its counts.
+  In a test of ten restarts, three lost frames instead of nine. Those ended before the sender had paused.
+- A request can overtake frames that GRO holds. A reply that lacks only frames of the last 20 ms therefore prompts another request, and no pause.

@@ -19,3 +19,6 @@ Seeds 71008556, 71016568, 71045411, 71046167 and 71046527 stopped failing when [
 **Wrong guess:** the search for overtaking frames in `resend_log.cc`, which had landed later. All 11 fail without it too.
 
 **Tests:** `simulation_fence_before_first_delivery`, and `simulation_fence_keeps_held_frames_SEED`.
+
+**A related repeat, seed 84008687:** the crash log has one stream's numbers. While a restarted sender's two streams alternated, a crash lost the live one, and the next process requested a delivered frame.
+It now tells the sender that it may have lost a position.

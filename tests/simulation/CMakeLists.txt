@@ -66,6 +66,10 @@ add_simulation_test(fence_before_first_delivery --seed 71035649)
 foreach(seed 71008556 71016568 71045411 71046167 71046527 80000608)
   add_simulation_test(fence_keeps_held_frames_${seed} --seed ${seed})
 endforeach()
+# A receiver crashes while the streams of two of the sender's processes alternate.
+add_simulation_test(crash_between_streams --seed 84008687)
+# A restarted sender's first count includes frames of its predecessor.
+add_simulation_test(count_after_restart --seed 84000395)
 # A sender with a fast clock changes its worker count while a frame is 109.7 ms on its way.
 add_simulation_test(mapping_fence_with_fast_clock --seed 71043455)
 # Without loss_repair too, what an outage or a dead path has dropped is sent again.

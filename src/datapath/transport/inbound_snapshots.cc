@@ -64,6 +64,8 @@ void restore_snapshot(Context& context, const InboundSnapshot& snapshot,
     worker.paths.set_count_seed(snapshot.count_seed);
   }
   worker.answered_incarnation = snapshot.answered_incarnation;
+  worker.may_have_lost_stream =
+      snapshot.answered_incarnation == 0 && snapshot.stream_id != wire::kNoStreamId;
   protocol::visit_paths(
       is_complete ? protocol::kAllPaths : protocol::get_format_paths(wire::kNewFormat),
       [&](PathId path) {

@@ -457,7 +457,7 @@ void RepairReceiver::transmit_request(Peer& peer, const PathKey& key, const Open
   const protocol::InboundWorker& worker = get_worker(peer, key);
   request.set_path(key.get_path());
   request.set_gap_id(protocol::write_time(open.opened_at));
-  request.set_count_seed(worker.paths.get_count_seed());
+  request.set_count_seed(worker.may_have_lost_stream ? 0 : worker.paths.get_count_seed());
   if (request.stream_id() == kNoStreamId) {
     request.set_digest(worker.paths.get_last_frame(key.get_path()).count);
     request.set_first_number(ReservedBitNumbers::wrap_number(request.first_number()));

@@ -42,6 +42,8 @@ struct InboundWorker {
   std::optional<InboundSnapshot*> snapshot = std::nullopt;
   /// The process whose lease request was last answered, or 0.
   uint64_t answered_incarnation = 0;
+  /// A crash may have lost the position of a stream, although the counts have kept their seed.
+  bool may_have_lost_stream = false;
   /// The paths whose header slots are in the crash log, if they can be.
   PathSet attached_paths = 0;
   ReceiptLog receipts = {};
