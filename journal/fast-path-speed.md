@@ -1,0 +1,85 @@
+# Where the fast path's time goes
+
+**Problem.** On an idle machine, small frames reach 1.24 times kernel VXLAN's rate per core with one peer, 0.86 with 400 peers and 0.84 behind a firewall.
+The goals are 1.5, 1.5 and 1.0. No small change that closes these gaps was found, and the code is unchanged.
+
+The profiles are from `bench/compare --no-hugepages --repeats 1 --case NAME --profile DIRECTORY`, on Linux 7.3 in a 32-vCPU AMD EPYC virtual machine at load average 60 to 135.
+Each column is one run. The load inflates all times, and the three ratios were 1.21, 0.97 and 0.74 in these runs. Compare the shares, not the totals.
+
+## Time for each frame
+
+The figures are ns for one encapsulation or decapsulation. Samples were grouped by symbol over the last 2 s of traffic. "The rest" is the benchmark's total less
+all other rows: the TAP devices, system calls, socket buffers, and any preemption inside a system call.
+
+| | `adopted-64` | Kernel | `adopted-400-peers` | Kernel | `adopted-64-firewall` | Kernel |
+|---|---|---|---|---|---|---|
+| Classifier's own instructions | 430 | | 610 | | 680 | |
+| Its helpers | 280 | | 240 | | 310 | |
+| Its hash lookups | 110 | | 350 | | 200 | |
+| `overlayd` | 240 | | **1,600** | | 460 | |
+| nftables | 0 | 0 | 300 | 0 | **2,600** | 570 |
+| Netfilter's hooks, `br_netfilter`, connection tracking | 30 | 270 | 100 | 240 | 2,540 | 2,880 |
+| Bridge, VXLAN, IP and UDP | 10 | 1,490 | 320 | 2,270 | 1,340 | 2,040 |
+| The rest | 3,660 | 4,000 | 3,910 | 4,690 | 7,160 | 5,840 |
+| Total | 4,760 | 5,760 | 7,430 | 7,200 | 15,290 | 11,330 |
+| Roofline: the kernel's total over our rest | 1.57 | | 1.84 | | | |
+
+**This benchmark's roofline is lower than the prototype's 2.1 and 2.4**, which were measured with a bare redirect, another generator and another processor. It is computed here, not measured.
+With one peer, 1.5 needs over four fifths of our own 1,100 ns removed. The classifier's profile is flat, so tuning will not reach that.
+
+## 400 peers
+
+The worker takes a fifth of all time. A quarter to a third of that is the records of sent packets, 850 to 900 ns each on the loaded machine:
+
+| ns for each record, two runs | |
+|---|---|
+| `DeliveryReport::find_counted_position`, which walks the `SentPacket` list | 204, 216 |
+| `DeliveryTracker::add_packet` | 194, 214 |
+| `Peer::on_offloaded_packet` and `on_lane_sent` | 175, 159 |
+| `OffloadedLanes::add_packet` | 88, 102 |
+| `DeliveryTracker::get_log` | 58, 73 |
+| The ring, the copy and the allocator | 133, 135 |
+
+These are cache misses. Three instructions take 91% of `DeliveryTracker::add_packet`: the first reads of the `PathLog`, of the list's tail and of the new block.
+
+The worker's other time is flat. It goes to wake-ups, timers, lane tables and 2,300 control packets a second. Its largest item is reading all 16 lane counts
+of a peer at each check, with a hash lookup for each lane: 4% of the worker.
+
+**The 98.4% on the fast path is the start of the run, not a steady punt rate.** 35 VMs and 400 peers need 14,000 routes, and each route's first frame is punted.
+Five runs of 4 and 8 s punted 16,500 to 19,500 sent frames each, whatever their length and rate. Four of them punted no received frame. The fifth, in which 452 lanes
+were rerouted, punted 5%. Routes were still being added 1.8 s after the first frame, so the default run of 2 s includes some of that work.
+
+**The bypass lapses while other processes hold the RTNL lock.** It lasts only until 0.25 s after the control thread's next poll is due. That thread waited for the lock in 48% of 600 samples:
+in `dev_ethtool` (23%), `rtnl_dump_ifinfo` (16%), `tcx_prog_query` (7%) and others. So 0 to 34% of the sent frames took the bridged path, and that explains the nftables and bridge rows above.
+The runs with the fewest bridged frames had 0.14 and 0.17 M frames/s per core, and the others 0.10 to 0.11. This is safe, and should not occur on an idle machine.
+A result is comparable only if its `--report` has no `total_sent_bridged`.
+
+## A firewall on the bridge
+
+nftables takes 2,000 ns more than with the kernel's VXLAN, which is 13% of our total and nearly the whole gap. The firewall's rules are the same, so that is our
+[isolation tables](bridge-isolation.md). A bridged frame crosses eight of their base chains: `forward`, `clear-flag`, `before-reassembly` and `after-reassembly`, and the mirror of each.
+A received tunnel packet crosses the last two and their mirrors too. The prototype had no such tables.
+
+## Failed and rejected changes
+
+| Change | Result |
+|---|---|
+| Before each batch of 32 records, prefetch their lanes' state, path log and list tail | **Slower**: 1,073 and 1,038 ns for each record against 852 and 899, in alternating runs. The prefetching function took 270 to 300 ns and saved about 130. Its own loads depend on each other, and `DeliveryTracker::add_packet` hardly gained |
+| Accept frames between attached ports in the first rule of `forward`, without the flag | Not built. The mirror would then judge them by its own sets, which lag, and drop a new port's frames |
+| Look up the port's mode and the path's `PathDeliveries` once instead of twice for a received packet | Not built. The samples suggest under 1%, which these runs cannot resolve |
+
+## Next changes
+
+The gains are estimates from the shares above, applied to the idle machine's ratios.
+
+| Change | Estimated gain |
+|---|---|
+| Keep the records in the shared ring, and read them only after a count has shown a loss. The ring must then hold a heartbeat interval of traffic, and large frames still need their crash entries | 400 peers: 0.86 to 0.92. One peer: 1.24 to 1.29 |
+| Or else store `SentPacket` in an array for each path, with running frame counts, so that a report needs no walk and an append no old block | Half of that |
+| Check peers in batches at one timer, and read a peer's lane counts in one call. Skip the lane tables for a peer whose counts match and whose paths are healthy | 400 peers: up to 1.1 together with the first, which is the ratio without any worker |
+| Replace the hash maps of devices, next hops and deliveries with arrays. The route and the source already have the peer's index | 400 peers: 4%. One peer: 2% |
+| Read and write headers directly instead of through helpers, in a program of its own for each role, so that other roles' packets are not uncloned | 3 to 5% |
+| Give the mirror's chains no hooks while the originals exist, or let the classifier do the work of `forward` and the fragment masks. The first needs an answer for the time between a flush and the keeper's reaction | Firewall: 0.84 to 0.89, or to 0.97 without any chain |
+| Move the periodic ethtool request and link dump off the control thread. The query of tcx programs needs the RTNL lock too, and must stay | None on an idle host. Fewer lapses of the bypass on one that creates many devices |
+
+All of these together give about 1.2 for 400 peers and 1.4 for one. `adopted-tcp-firewall` and `adopted-tcp-wire` were not profiled.
