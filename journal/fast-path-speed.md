@@ -51,7 +51,8 @@ were rerouted, punted 5%. Routes were still being added 1.8 s after the first fr
 
 **The bypass lapses while other processes hold the RTNL lock.** It lasts only until 0.25 s after the control thread's next poll is due. That thread waited for the lock in 48% of 600 samples:
 in `dev_ethtool` (23%), `rtnl_dump_ifinfo` (16%), `tcx_prog_query` (7%) and others. So 0 to 34% of the sent frames took the bridged path, and that explains the nftables and bridge rows above.
-The runs with the fewest bridged frames had 0.14 and 0.17 M frames/s per core, and the others 0.10 to 0.11. This is safe, and should not occur on an idle machine.
+The runs with the fewest bridged frames had 0.14 and 0.17 M frames/s per core, and the others 0.10 to 0.11, but those two runs also had the prefetch described below.
+A lapse is safe, and should not occur on an idle machine.
 A result is comparable only if its `--report` has no `total_sent_bridged`.
 
 ## A firewall on the bridge
@@ -64,7 +65,7 @@ A received tunnel packet crosses the last two and their mirrors too. The prototy
 
 | Change | Result |
 |---|---|
-| Before each batch of 32 records, prefetch their lanes' state, path log and list tail | **Slower**: 1,073 and 1,038 ns for each record against 852 and 899, in alternating runs. The prefetching function took 270 to 300 ns and saved about 130. Its own loads depend on each other, and `DeliveryTracker::add_packet` hardly gained |
+| Before each batch of 32 records, prefetch their lanes' state, path log and list tail | **Slower**: 1,073 and 1,038 ns for each record against 852 and 899, in alternating runs. The prefetching function took 270 to 300 ns and saved 80 to 130. Its own loads depend on each other, and `DeliveryTracker::add_packet` hardly gained |
 | Accept frames between attached ports in the first rule of `forward`, without the flag | Not built. The mirror would then judge them by its own sets, which lag, and drop a new port's frames |
 | Look up the port's mode and the path's `PathDeliveries` once instead of twice for a received packet | Not built. The samples suggest under 1%, which these runs cannot resolve |
 
