@@ -82,6 +82,18 @@ def assert_fast_path(host, format_name, paths=FAST_PATHS, directions=("sent", "r
         assert used_paths and used_paths <= set(paths), description
 
 
+def wait_for_bypass(host, format_name):
+    """Waits for a sample whose frames have all taken the bypass. It gives way to the bridged path
+    for as long as a busy machine delays overlayd's control thread."""
+    def has_only_bypass():
+        counts = sample_counters(host, ("sent", "received"))
+        return all(counts[f"{direction}_bypass"] > 0 and counts[f"{direction}_bridged"] == 0
+                   for direction in ("sent", "received"))
+
+    assert_fast_path(host, format_name)
+    wait_until(has_only_bypass, f"all frames of {host.name} take the bypass", 10)
+
+
 def assert_clean(*streams):
     for stream in streams:
         stream.wait_for_progress()

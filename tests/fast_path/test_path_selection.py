@@ -6,7 +6,8 @@ import struct
 
 from harness import DatagramStream, FrameStream, LinuxGuest, RoutedUnderlay, TcpStream, wait_until
 from path_checks import (adopt_host, assert_clean, assert_fast_path, create_adopted_pair, get_port,
-                         sample_counters, set_stage, start_capture, wait_for_port_path)
+                         sample_counters, set_stage, start_capture, wait_for_bypass,
+                         wait_for_port_path)
 
 HOST_FIREWALL = """
 iptables -A INPUT -m conntrack --ctstate ESTABLISHED,RELATED -j ACCEPT
@@ -26,7 +27,7 @@ def test_late_filters_apply(fleet):
     first, second = create_adopted_pair(fleet)
     host = first.host
     streams = [DatagramStream(first, second, 2000), DatagramStream(second, first, 2000)]
-    assert_fast_path(host, "vxlan", ["bypass"])
+    wait_for_bypass(host, "vxlan")
     for addition, removal, reason in (
         (make_chain("bridge", "forward", "ip protocol icmp drop"), "nft delete table bridge t",
          "chain c of table bridge t"),
@@ -56,7 +57,7 @@ def test_late_filters_apply(fleet):
         host.run_shell("nft delete table inet t")
         wait_until(lambda: "table inet t" not in str(host.get_status()["fast_path"]),
                    "the status no longer names the chain")
-    assert_fast_path(host, "vxlan", ["bypass"])
+    wait_for_bypass(host, "vxlan")
     assert_clean(*streams)
 
 

@@ -10,8 +10,6 @@ UNDERLAYS = {"offload": RoutedUnderlay, "wire": WireUnderlay}
 OPEN_BUGS = {
     r"test_receiver_restart_keeps_punted_frames":
         "no socket keeps the packets that a receiver punts while overlayd is down",
-    r"test_punt_during_a_restart.*-sender":
-        "while overlayd is down, the relay drops a punted frame and those behind it",
 }
 
 

@@ -113,8 +113,16 @@ inline int punt_frame(__sk_buff* skb, State& state, uint32_t vni, const Addresse
   }
   const auto key = datapath::make_route_key(vni, addresses.source, addresses.destination);
   datapath::RouteBucket& bucket = get_bucket(*tables, key);
+  // While overlayd is down, the relay drops the frame unless the next process has opened it. No
+  // frame can overtake a dropped one, so the route then stays open.
+  const bool is_daemon_down = find_hold_device(kNewPortHoldDevice) == 0;
+  if (is_daemon_down && send_clone(skb, relay_ifindex) != 0) {
+    return count_drop(state, kNoPort);
+  }
   begin_punt(bucket, key);
-  send_clone(skb, relay_ifindex);
+  if (!is_daemon_down) {
+    send_clone(skb, relay_ifindex);
+  }
   finish_punt(bucket);
   return kDrop;
 }
