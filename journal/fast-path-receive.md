@@ -53,6 +53,7 @@ Sources are published ahead of their traffic, unlike the transmit path's routes.
 | A handover from 0.4.0 corrupted 215 ms of datagrams behind veth | Peers used their classifiers while the old programs, which finish no checksums, were still attached | The capability `kOffloadedPackets` is withheld until they are replaced |
 | 1 to 18 of 100,000 datagrams were reordered behind GRO | GRO held `overlayd`'s packet, which had a UDP checksum, and passed the classifier's next one, which had none | `overlayd` sends no checksum on such a host, and so loses UDP segmentation offload there. Turning `UDP_GRO` off at the receiver would not have helped a kernel VXLAN receiver |
 | Rare false fences remained on paths with broadcasts | A later punt was delivered in the same 65 µs tick as the kernel's last packet, and lost the tie | The flag decides the tie |
+| 16 frames arrived twice in a handover under load | The new workers answered a fence before the control thread had given them the maps, so the reply lacked the kernel's deliveries | They get the maps before their first poll |
 
 One more race was closed without being observed. A frame that `overlayd` has written to a relay still crosses a CPU's backlog, and before Linux 6.5 that waits for a runnable `ksoftirqd`.
 The classifier therefore counts it as a punt until it reaches the VXLAN device.

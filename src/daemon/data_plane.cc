@@ -9,6 +9,7 @@
 
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
+#include "datapath/adopted/receive_maps.h"
 #include "datapath/adopted/transmit_tables.h"
 #include "datapath/transport/crash_log.h"
 #include "datapath/transport/inbound_snapshots.h"
@@ -233,13 +234,31 @@ void DataPlane::share_transmit_tables() {
   }
 }
 
+void DataPlane::set_receive_maps(std::shared_ptr<datapath::ReceiveMaps> maps) {
+  receive_maps_ = std::move(maps);
+  are_receive_maps_new_ = !is_forwarding_;
+  if (is_forwarding_) {
+    run_on_workers([&](Worker& worker) { worker.get_engine().set_receive_maps(receive_maps_); });
+  }
+}
+
+void DataPlane::end_receive_lease() {
+  if (receive_maps_) {
+    receive_maps_->set_expiry(get_monotonic_time());
+  }
+}
+
 void DataPlane::start_forwarding(const WorkerFunction& on_started) {
   is_forwarding_ = true;
   share_transmit_tables();
   run_on_workers([&](Worker& worker) {
     worker.start_forwarding();
     on_started(worker);
+    if (are_receive_maps_new_) {
+      worker.get_engine().set_receive_maps(receive_maps_);
+    }
   });
+  are_receive_maps_new_ = false;
 }
 
 void DataPlane::stop_forwarding() {

@@ -84,8 +84,12 @@ class DataPlane {
   void pause_forwarding(const WorkerFunction& on_paused);
   void resume_forwarding() { run_on_workers(&Worker::resume_forwarding); }
 
-  /// Called when the tables have turned out to be outdated, and the workers have stopped.
-  std::function<void()> on_suspended = [] {};
+  /// Lets the classifier with `maps`, which may be null, deliver received frames. Stopped workers
+  /// get them before their first poll, because their reports must include those frames.
+  void set_receive_maps(std::shared_ptr<datapath::ReceiveMaps> maps);
+  const std::shared_ptr<datapath::ReceiveMaps>& get_receive_maps() const { return receive_maps_; }
+  /// Ends the classifier's deliveries until the workers forward again.
+  void end_receive_lease();
 
   /// True if no worker has handled a packet or a timer for `duration`. It wakes none of them.
   bool is_idle_for(protocol::Duration duration) const;
@@ -105,6 +109,9 @@ class DataPlane {
   std::shared_ptr<datapath::TransmitTables> transmit_tables_;
   /// The workers have `transmit_tables_`.
   bool are_transmit_tables_shared_ = false;
+  std::shared_ptr<datapath::ReceiveMaps> receive_maps_;
+  /// The workers do not have `receive_maps_` yet.
+  bool are_receive_maps_new_ = false;
   bool is_forwarding_ = false;
 };
 

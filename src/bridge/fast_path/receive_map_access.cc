@@ -34,12 +34,14 @@ uint32_t find_receive_map_id(int ingress_program) {
 
 std::shared_ptr<datapath::ReceiveMaps> open_receive_maps(int ingress_program) {
   using namespace datapath;
-  return std::make_shared<ReceiveMaps>(
+  auto maps = std::make_shared<ReceiveMaps>(
       std::static_pointer_cast<ReceiveTables>(
           map_array(ingress_program, "receive_map", sizeof(ReceiveTables))),
       std::make_unique<KernelMap<EndpointKey, ReceiveSource>>(ingress_program, "source_map"),
       std::make_unique<KernelMap<EndpointKey, ReceiveDestination>>(ingress_program, "local_vm_map"),
       std::make_unique<KernelMap<DeliveryKey, PathDeliveries>>(ingress_program, "delivery_map"));
+  maps->id = find_receive_map_id(ingress_program);
+  return maps;
 }
 
 }  // namespace overlay::bridge

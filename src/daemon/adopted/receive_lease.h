@@ -8,24 +8,20 @@
 
 namespace overlay::daemon {
 
-/// The value of that field of datapath::SharedState, for a process that has no AdoptedPorts yet.
-bool has_outdated_classifier();
+/// For the new process of a handover, which forwards before it has a ReceiveLease.
+void prepare_receive_maps(DataPlane& data_plane);
 
 class ReceiveLease {
  public:
   ReceiveLease(EventLoop& loop, HostResources& host);
 
-  /// Does nothing if the workers have the maps of `steering` already, which may be null, or while
-  /// they are stopped. Throws std::runtime_error.
+  /// `steering` may be null. Throws std::runtime_error.
   void follow_classifier(const bridge::Steering* steering);
 
  private:
   void renew_lease();
 
   HostResources& host_;
-  /// 0 while the workers have no maps.
-  uint32_t map_id_ = 0;
-  std::shared_ptr<datapath::ReceiveMaps> maps_;
   EventLoop::Timer timer_;
 };
 

@@ -227,7 +227,7 @@ HostResources attempt_handover(const DataPlane::Dependencies& dependencies, Even
 
   if (const auto* uplink = std::get_if<io::UdpUplinkConfig>(&dependencies.config.uplink.device);
       uplink != nullptr && uplink->shares_vxlan_port()) {
-    host.data_plane->get_shared_state().has_outdated_classifier = has_outdated_classifier();
+    prepare_receive_maps(*host.data_plane);
   }
 
   const HeapReserve heap;

@@ -42,7 +42,7 @@ void ProvisionalTables::suspend_forwarding(DataPlane& data_plane) {
   is_forwarding_suspended_ = true;
   data_plane.withdraw_transmit_tables();
   data_plane.stop_forwarding();
-  data_plane.on_suspended();
+  data_plane.end_receive_lease();
 }
 
 void ProvisionalTables::mark_current(DataPlane* data_plane) {

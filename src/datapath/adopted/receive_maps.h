@@ -52,6 +52,8 @@ class ReceiveMaps {
   const std::unique_ptr<ClassifierMap<EndpointKey, ReceiveSource>> sources;
   const std::unique_ptr<ClassifierMap<EndpointKey, ReceiveDestination>> destinations;
   const std::unique_ptr<ClassifierMap<DeliveryKey, PathDeliveries>> deliveries;
+  /// Tells these maps from those of another classifier.
+  uint32_t id = 0;
   /// What an earlier process has left. Listing them takes too long for a worker.
   std::map<EndpointKey, ReceiveSource> inherited_sources;
 
