@@ -61,3 +61,14 @@ As a sender it needs the hashes and digests, which the receiver computes from it
 - A restarted receiver distrusted the classifier's record and its own crash log, because neither alone has the last frame. It now takes the later one, if the classifier has kept its counts.
   In a test of ten restarts, three lost frames instead of nine. Those ended before the sender had paused.
 - A request can overtake frames that GRO holds. A reply that lacks only frames of the last 20 ms therefore prompts another request, and no pause.
+
+## Simulation seeds that still fail
+
+The goal of 50,000 new seeds without a failure is not met. Run one with `overlay-simulation --seed N`.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 82007025 | A frame is 14 ms overdue. | Pacing. |
+| 84005923 | A frame is 3.2 s overdue. | Apparently a limit of the checker with a stalled guest. Not confirmed. |
+| 85000685, 85013437 | A frame is 0.5 s and 0.16 s overdue. | Not traced. |
+| 85001740 | A false too-big signal. | Apparently a lane that left a path whose MTU fell to 1627 for one of 1613, although the frame of 1626 bytes fitted the first. |

@@ -8,10 +8,12 @@ add_fleet_tests(fast_path test_path_selection.py test_ordinary_firewall_keeps_th
   test_frames_follow_routes_and_neighbors)
 
 add_fleet_tests(fast_path test_upgrade.py test_handover_from_the_previous_release)
-set(upgrade_test fast_path_handover_from_the_previous_release)
-set_tests_properties(${upgrade_test} PROPERTIES FIXTURES_REQUIRED previous_release)
-set_property(TEST ${upgrade_test} APPEND PROPERTY LABELS upgrade)
-set_property(TEST ${upgrade_test} APPEND PROPERTY
+add_fleet_tests(fast_path test_path_faults.py test_faults_beside_the_previous_release)
+set(upgrade_tests fast_path_handover_from_the_previous_release
+  fast_path_faults_beside_the_previous_release)
+set_tests_properties(${upgrade_tests} PROPERTIES FIXTURES_REQUIRED previous_release)
+set_property(TEST ${upgrade_tests} APPEND PROPERTY LABELS upgrade)
+set_property(TEST ${upgrade_tests} APPEND PROPERTY
   ENVIRONMENT PREVIOUS_RELEASE=${PROJECT_BINARY_DIR}/previous-release/bin)
 
 # These download their kernels, so they stay in this machine's network namespace.
