@@ -277,12 +277,14 @@ uint32_t Evidence::find_host(uint32_t address) const {
 
 void shorten_outages(const Plan& plan, const Evidence& evidence, History& history) {
   for (const Channel& channel : plan.channels) {
+    const bool is_punted =
+        channel.kind == traffic::FrameKind::kNonIp || traffic::is_group_kind(channel.kind);
     for (const Track& track : evidence.channels[channel.index].tracks) {
-      if (history.may_be_unmanaged(track.source_host, {})) {
-        continue;
-      }
       for (Outage& outage : history.hosts[track.source_host].outages) {
-        if (track.outcome != WireOutcome::kDelivered || outage.interval.start < evidence.origin) {
+        const bool may_be_from_kernel =
+            history.may_be_unmanaged(track.source_host, is_punted ? outage.interval : Interval{});
+        if (may_be_from_kernel || track.outcome != WireOutcome::kDelivered ||
+            outage.interval.start < evidence.origin) {
           continue;
         }
         const Nanoseconds stopped_time = outage.interval.start + kStopTime;

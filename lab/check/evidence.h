@@ -173,8 +173,8 @@ struct Run {
   const Evidence& evidence;
 };
 
-/// A host is live once it carries a tenant frame, so such a frame ends its outage. That does not
-/// hold for a host that starts on kernel VXLAN, whose kernel forwards while overlayd is down.
+/// A host is live once it carries a tenant frame, so such a frame ends its outage. The kernel of an
+/// adopted host forwards IP unicast while overlayd is down, so only its other frames count.
 void shorten_outages(const Plan& plan, const Evidence& evidence, History& history);
 
 }  // namespace overlay::check

@@ -184,8 +184,10 @@ void store_track_key(const TrackKey& key, records::Track& message) {
 
 class WireRecorder::Implementation {
  public:
-  Implementation(Nanoseconds clock_offset, uint32_t nominal_mtu)
-      : clock_offset_(clock_offset), nominal_mtu_(nominal_mtu) {}
+  Implementation(Nanoseconds clock_offset, uint32_t nominal_mtu, bool merges_kernel_ports)
+      : clock_offset_(clock_offset),
+        nominal_mtu_(nominal_mtu),
+        merges_kernel_ports_(merges_kernel_ports) {}
 
   void record_path_mtu(Bytes ip_packet, uint32_t mtu, int64_t monotonic_ns) {
     if (mtu >= nominal_mtu_ && mtu_spans_.empty()) {
@@ -307,10 +309,8 @@ class WireRecorder::Implementation {
     if (packet.is_numbered) {
       record_numbered_packet(path, time);
     }
-    // Linux gives each flow its own source port, so 400 hosts would leave 20 million tracks. The
-    // port of a delivered packet matters only beside a path with a smaller MTU.
     PathKey recorded_path = path;
-    if (outcome == WireOutcome::kDelivered && !path.is_geneve &&
+    if (merges_kernel_ports_ && outcome == WireOutcome::kDelivered && !path.is_geneve &&
         path.source_port < wire::kFirstLanePort && mtu_spans_.empty()) {
       recorded_path.source_port = 0;
     }
@@ -391,6 +391,7 @@ class WireRecorder::Implementation {
 
   Nanoseconds clock_offset_;
   uint32_t nominal_mtu_;
+  bool merges_kernel_ports_;
   absl::flat_hash_map<TrackKey, Track> tracks_;
   absl::flat_hash_map<PathKey, std::vector<uint8_t>> partial_payloads_;
   absl::flat_hash_map<PathKey, std::vector<records::MtuSpan>> mtu_spans_;
@@ -405,8 +406,9 @@ class WireRecorder::Implementation {
   uint64_t malformed_packet_count_ = 0;
 };
 
-WireRecorder::WireRecorder(int64_t clock_offset_ns, uint32_t nominal_mtu)
-    : implementation_(std::make_unique<Implementation>(clock_offset_ns, nominal_mtu)) {}
+WireRecorder::WireRecorder(int64_t clock_offset_ns, uint32_t nominal_mtu, size_t endpoint_count)
+    : implementation_(std::make_unique<Implementation>(
+          clock_offset_ns, nominal_mtu, endpoint_count > kMaxEndpointCountWithKernelPorts)) {}
 
 WireRecorder::~WireRecorder() = default;
 

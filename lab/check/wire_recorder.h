@@ -25,6 +25,11 @@ enum class WireOutcome : uint8_t {
 /// A frame that is older than this when it is delivered or dropped has that time recorded.
 inline constexpr int64_t kMaxPromptAge = 100'000'000;
 
+/// Linux gives each flow its own source port, so 400 hosts would leave 20 million tracks. Above
+/// this many endpoints, kernel VXLAN's delivered packets share the source port 0. The checker then
+/// takes that port for a path with the nominal MTU, and can miss a signal whose MTU is too large.
+inline constexpr size_t kMaxEndpointCountWithKernelPorts = 100;
+
 namespace records {
 class WireRecord;
 }
@@ -34,8 +39,8 @@ class WireRecord;
 class WireRecorder {
  public:
   /// `clock_offset_ns` turns this machine's CLOCK_MONOTONIC into reference time. `nominal_mtu` is
-  /// the MTU of the hosts' underlay devices.
-  WireRecorder(int64_t clock_offset_ns, uint32_t nominal_mtu);
+  /// the MTU of the hosts' underlay devices. `endpoint_count` covers all machines.
+  WireRecorder(int64_t clock_offset_ns, uint32_t nominal_mtu, size_t endpoint_count = 0);
   ~WireRecorder();
 
   /// Call once for each UDP packet to port 4789 or 6081, control packets included, on the thread

@@ -43,7 +43,7 @@ Worker::Worker(WorkerContext& context, uint32_t index,
       wakeup_(common::check_descriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
       ports_(config_.endpoints.size()),
       router_(config_, index, counters_, *this),
-      recorder_(config_.clock_offset_ns, config_.mtu),
+      recorder_(config_.clock_offset_ns, config_.mtu, config_.endpoints.size()),
       outgoing_batches_(config_.thread_count) {
   watch_descriptor(wakeup_.get(), EventSource::kWakeup, 0);
   for (common::FileDescriptor& socket : link_sockets) {

@@ -137,10 +137,23 @@ def test_take_over_that_fails_before_the_owner_changes_removes_its_classifier(la
     # The echoes, which are the last check, leave from overlayd's source ports.
     lab.run_shell("h0", """nft 'table ip host { chain output { type filter hook output priority 0;
                            udp sport >= 61440 drop; }; }'""")
-    failure = lab.run_command("h0", "strace", "--trace=bpf", *build_command(lab, "take-over"),
-                              check=False)
-    assert failure.returncode == 3 and "does not answer this one" in failure.stderr
-    assert "BPF_PROG_ATTACH" in failure.stderr
+    refusal = lab.run_command("h0", "strace", "--trace=socket,bpf",
+                              *build_command(lab, "take-over"), check=False)
+    assert refusal.returncode == 3 and "does not answer this one" in refusal.stderr
+    assert "BPF_PROG_ATTACH" in refusal.stderr
+    assert read_host_state(lab) == STATE_AFTER["hand-back"]
+
+    # A system call fails as well: the one that opens the first ICMP socket of that check.
+    calls = [line for line in refusal.stderr.splitlines() if line.startswith("socket(")]
+    first_attachment = refusal.stderr.index("BPF_PROG_ATTACH")
+    earlier_count = ("\n" + refusal.stderr[:first_attachment]).count("\nsocket(")
+    probe_number = next(number for number, call in enumerate(calls, 1)
+                        if number > earlier_count and "IPPROTO_ICMP" in call)
+    failure = lab.run_command("h0", "strace", "--trace=socket,bpf",
+                              f"--inject=socket:error=EACCES:when={probe_number}",
+                              *build_command(lab, "take-over"), check=False)
+    assert failure.returncode == 1 and "Permission denied" in failure.stderr
+    assert "BPF_PROG_ATTACH" in failure.stderr.partition("(INJECTED)")[0]
     assert read_host_state(lab) == STATE_AFTER["hand-back"]
     lab.stop()
 

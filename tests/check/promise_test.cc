@@ -146,6 +146,28 @@ TEST_F(Verdict, LossAtALiveHostIsNotExcusedBecauseAnEarlierFrameCrossesAfterACra
   EXPECT_EQ(judge(lose_last_frame_and_hold_its_predecessor)["unexplained_loss"], 1);
 }
 
+/// The record has h0 down from 2 s to 8 s, but all its frames arrive, except one at 6 s.
+class LateLiveRecord : public SimulatedRun {
+ protected:
+  Counts judge_loss(const std::string& kind) {
+    get_stream()["kind"] = kind;
+    return judge(change_frame(600, [](Frame& frame) { frame.drop({}); }));
+  }
+};
+
+TEST_F(LateLiveRecord, FrameEndsTheOutage) {
+  add_outage("h0", 2, 8);
+  EXPECT_EQ(judge_loss("ipv4"), (Counts{{"unexplained_loss", 1}}));
+}
+
+TEST_F(LateLiveRecord, OnlyAPuntedFrameEndsTheOutageOfAnAdoptedHost) {
+  add_record("host_live", -20, {{"host", "h0"}, {"build", "stock"}});
+  add_record("host_live", -10, {{"host", "h0"}, {"build", "overlayd"}});
+  add_outage("h0", 2, 8);
+  EXPECT_EQ(judge_loss("ipv4"), Counts());
+  EXPECT_EQ(judge_loss("non_ip"), (Counts{{"unexplained_loss", 1}}));
+}
+
 TEST_F(Verdict, UnknownHistoryRecordNamesItsLine) {
   add_record("host_exploded", 1);
   EXPECT_THAT([&] { judge(); }, testing::ThrowsMessage<common::InputError>(HasSubstr("line 4")));
@@ -414,6 +436,19 @@ TEST_F(SizePromise, FramesLostToAFallingMtuNeedASignalWithinTwoSeconds) {
   EXPECT_EQ(judge(fall_silently(kSecond)), Counts());
   EXPECT_EQ(judge(fall_silently(3 * kSecond)), (Counts{{"silent_too_big", 40}}));
   EXPECT_EQ(judge(fall_silently(std::nullopt)), (Counts{{"silent_too_big", 40}}));
+}
+
+TEST_F(SizePromise, SignalWithTheMtuFromBeforeAFallIsFalseOnEverySourcePort) {
+  add_interval("mtu_change", 4.99, 5);
+  for (const uint16_t source_port : {61440, 40000}) {
+    EXPECT_EQ(judge([&](Frame& frame) {
+                fall_silently(kSecond)(frame);
+                frame.source_port = source_port;
+                frame.signalled_mtu = frame.sequence == 960 ? 1550 : frame.signalled_mtu;
+              }),
+              (Counts{{"false_too_big", 1}}))
+        << source_port;
+  }
 }
 
 TEST_F(SizePromise, RefusedFrameNeedsItsSignalWithinTwoSecondsLessItsFaults) {

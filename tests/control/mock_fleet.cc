@@ -167,7 +167,10 @@ class MockHost : public grpc::ClientBidiReactor<schema::HostMessage, schema::Con
       networks_[key.vni()].macs.erase(key.mac());
     }
     for (const uint32_t vni : tables.removed_networks()) {
-      networks_.erase(vni);
+      // As in overlayd, only a resumption removes a network's VMs without naming them.
+      if (incoming_.has_resumption() || networks_[vni].macs.empty()) {
+        networks_.erase(vni);
+      }
     }
     for (const schema::Network& network : tables.networks()) {
       networks_[network.vni()].name = network.name();

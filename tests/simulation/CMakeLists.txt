@@ -112,5 +112,10 @@ add_safeguard_test(cold-broadcast-discard "P6 duplicated" --faults cold-move,con
 add_safeguard_test(grant-pruning "P6 lost" --faults move,cold-move)
 add_safeguard_test(rename-keeps-placement "P6 lost" --faults move,rename,delay)
 add_safeguard_test(removal-release "P3 reordered" --faults move,remove,re-add,pause)
+# The same seeds must pass with that safeguard, or its absence would not be the cause.
+add_test(NAME simulation_with_removal-release CONFIGURATIONS Extended
+  COMMAND overlay-simulation --jobs 2 --count 5000 --faults move,remove,re-add,pause)
+set_tests_properties(simulation_with_removal-release PROPERTIES
+  LABELS simulation PROCESSORS 2 TIMEOUT 900)
 add_simulation_test(default_resend_without_lane-pause --disable lane-pause --expect "P6 lost"
   --count 200 --check-resend --loss-repair 0 --faults stage,partition)

@@ -7,12 +7,13 @@ The bridge has a filter, so frames cannot bypass it. With --control, the device 
 from adoption_fleet import LinuxGuest, run_scenario, wait_until
 
 
-def check_delivery(fleet, is_control):
+def check_delivery(fleet, is_control, has_filter=True):
     guests = []
     for index, host in enumerate(fleet.create_hosts(2), 1):
         host.create_network(100, "" if is_control else "dev eth0")
-        host.run_shell("nft 'add table bridge t; add chain bridge t c { type filter hook forward "
-                       "priority 0; }; add rule bridge t c tcp dport 23 drop'")
+        if has_filter:
+            host.run_shell("nft 'add table bridge t; add chain bridge t c { type filter hook "
+                           "forward priority 0; }; add rule bridge t c tcp dport 23 drop'")
         guests.append(LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index))
     sender, receiver = guests
     fleet.apply_guests(*guests)
@@ -29,4 +30,5 @@ def check_delivery(fleet, is_control):
     return reply_count < 3, f"{reply_count} of 3 packets of 8,028 bytes were answered"
 
 
-run_scenario(check_delivery)
+if __name__ == "__main__":
+    run_scenario(check_delivery)
