@@ -147,8 +147,9 @@ class LinuxGuest(Guest, Namespace):
             )
         wait_until(lambda: "state UP" in self.run_shell("ip link show eth0"), "eth0 is up")
 
-    def migrate_guest(self, host, on_prepared=lambda: None):
-        """Calls `on_prepared` while both hosts have a port, and the guest runs on the old one."""
+    def migrate_guest(self, host, on_prepared=lambda: None, on_resumed=lambda: None):
+        """Calls `on_prepared` while both hosts have a port, and the guest runs on the old one.
+        Calls `on_resumed` once it runs on the new one, before the old port is deleted."""
         old_host, old_nic = self.host, self._nic
         self._create_port(host)
         on_prepared()
@@ -156,6 +157,7 @@ class LinuxGuest(Guest, Namespace):
         self.host = host
         self._resume_guest()
         self.announce_address()
+        on_resumed()
         self._delete_port(old_host)
 
     def delete_guest(self):

@@ -1,0 +1,135 @@
+"""Expected failures. A failed precondition raises SetupError, which no marker accepts."""
+
+import socket
+import struct
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import DatagramStream, Layout, LinuxGuest, SetupError, TapGuest, poll_until, wait_until
+
+sys.path.append(str(Path(__file__).parents[1] / "discovery"))
+from scripted_cloud import create_reporting_hosts, wait_for_vm  # noqa: E402
+
+UDP_SEGMENT = 103
+SEGMENT_SIZE = 1400
+SEGMENT_COUNT = 40
+# 1.8 MB, which takes 90 ms at 20 MB/s. Sending it takes about a millisecond.
+BURST_PACKET_COUNT = 32
+# A lane may be 200 KB ahead of its rate for copies, which is about 150 frames.
+MIN_KERNEL_BURST_FRAME_COUNT = 500
+
+
+class BurstStream(DatagramStream):
+    def send_burst(self):
+        """Sends large packets in the stream's flow, which the receiver does not count."""
+        option = (socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", SEGMENT_SIZE))
+        with socket.fromfd(self._output, socket.AF_INET, socket.SOCK_DGRAM) as client:
+            for _ in range(BURST_PACKET_COUNT):
+                client.sendmsg([bytes(SEGMENT_SIZE * SEGMENT_COUNT)], [option])
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
+
+
+def create_adopted_pair(fleet):
+    guests = [LinuxGuest(host) for host in fleet.create_hosts(2)]
+    fleet.apply_inventory()
+    fleet.adopt_hosts()
+    for guest, other in (guests, guests[::-1]):
+        guest.run_shell(f"ip neighbor replace {other.ipv4} lladdr {other.mac} dev eth0")
+    guests[0].wait_for_ping(guests[1].ipv4)
+    return guests
+
+
+def read_kernel_frame_count(host):
+    return host.get_status()["counters"].get("sent_bypass", 0)
+
+
+def wait_for_kernel_frames(host, count):
+    expected_count = read_kernel_frame_count(host) + count
+    wait_until(lambda: read_kernel_frame_count(host) >= expected_count,
+               f"the kernel of {host.name} has sent {count} frames")
+
+
+def drop_source_port(underlay, host):
+    """Drops the packets from the source port of the next large packet that `host` sends."""
+    tunnel_match = f"ip saddr {host.address} udp dport 4789"
+    underlay.run_command("nft", f"""table ip faults {{
+        set ports {{ typeof udp sport; size 1; flags dynamic; }}
+        chain forward {{
+            type filter hook forward priority 0
+            {tunnel_match} ip length > {SEGMENT_SIZE} @th,96,24 100 add @ports {{ udp sport }}
+            {tunnel_match} udp sport @ports drop
+        }}
+    }}""")
+
+
+@mark_open_bug("the lane has no copies of its frames, so it waits 2 s for the dead path")
+def test_dead_path_does_not_stall_a_fast_lane(fleet):
+    sender, receiver = create_adopted_pair(fleet)
+    stream = BurstStream(sender, receiver)
+
+    def send_burst_into_dead_path():
+        """Returns false if the burst was punted, which leaves overlayd a copy of each frame."""
+        wait_for_kernel_frames(sender.host, 1000)
+        drop_source_port(fleet.underlay, sender.host)
+        stream.max_gap_s = 0
+        start_count = read_kernel_frame_count(sender.host)
+        stream.send_burst()
+        burst_frame_count = read_kernel_frame_count(sender.host) - start_count
+        stream.wait_for_progress()
+        if "elements" not in fleet.underlay.run_shell("nft list set ip faults ports"):
+            raise SetupError("no packet of the burst has reached the underlay")
+        fleet.underlay.remove_faults()
+        return burst_frame_count >= MIN_KERNEL_BURST_FRAME_COUNT
+
+    wait_until(send_burst_into_dead_path, "the kernel has sent a burst", 120)
+    assert stream.finish_stream().max_gap_s < 1.5
+
+
+@mark_open_bug("without libvirt, nothing tells the agents which of the guest's two ports is in use")
+def test_guest_without_libvirt_is_reachable_before_its_old_port_is_gone(fleet):
+    old_host, new_host, peer_host = create_reporting_hosts(
+        fleet, 3, adopted_count=3, layout=Layout(has_libvirt_addresses=False))
+    mover, peer = LinuxGuest(old_host), LinuxGuest(peer_host)
+    peer.announce_address()
+    mover.wait_for_ping(peer.ipv4)
+    results = []
+
+    def ping_peer():
+        results.append(poll_until(lambda: mover.can_ping(peer.ipv4, 0.2), 10))
+
+    mover.migrate_guest(new_host, on_resumed=ping_peer)
+    wait_for_vm(fleet, mover.mac, host=new_host.name)
+    mover.wait_for_ping(peer.ipv4)
+    assert results == [True]
+
+
+@mark_open_bug("take-over refuses a port whose guest has sent no frame to learn its address from")
+def test_silent_guest_without_libvirt_does_not_block_a_take_over(fleet):
+    [host] = create_reporting_hosts(
+        fleet, 1, adopted_count=0, layout=Layout(has_libvirt_addresses=False))
+    guest = TapGuest(host)
+    result = host.take_over(check=False)
+    if result.returncode != 0 and guest.port not in result.stderr:
+        raise SetupError(f"take-over failed for another reason: {result.stderr}")
+    assert result.returncode == 0, result.stderr
+
+
+@mark_open_bug("overlayd reads no rule of ip6tables-legacy, so any table counts as a filter")
+def test_empty_ip6tables_legacy_table_keeps_the_bypass(fleet):
+    hosts = fleet.create_hosts(2)
+    for host in hosts:
+        LinuxGuest(host)
+    fleet.apply_inventory()
+    hosts[0].run_shell("ip6tables-legacy --list")
+    fleet.adopt_hosts()
+
+    def is_on_bypass(host):
+        return [port.get("path") for port in host.get_status()["ports"]] == ["bypass"]
+
+    wait_until(lambda: is_on_bypass(hosts[1]), "the host without a table uses the bypass")
+    assert poll_until(lambda: is_on_bypass(hosts[0]), 5), hosts[0].get_status()["ports"]
