@@ -1,6 +1,6 @@
 #include "datapath/transport/size_losses.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "datapath/hold_pool.h"
 #include "protocol/transport/path_messages.h"
@@ -266,7 +266,8 @@ Time SizeLosses::settle_losses(PathId id, std::vector<Loss>& losses, Time now) {
   std::vector<const CrashLog::LargeFrame*> lost_frames;
   // By Evidence::end_count.
   absl::flat_hash_map<uint32_t, uint32_t> lost_counts;
-  for (Loss& loss : std::views::reverse(losses)) {
+  for (size_t index = losses.size(); index-- > 0;) {
+    Loss& loss = losses[index];
     const Time sent_at = loss.frame.sent_at;
     if (sent_at > std::max(measured_at, closed_at) && loss.phase != Phase::kSettled) {
       const Time expires_at = std::max(sent_at, progress_time) + kMaxHoldTime;
@@ -283,7 +284,8 @@ Time SizeLosses::settle_losses(PathId id, std::vector<Loss>& losses, Time now) {
       loss.phase = Phase::kSettled;
     }
   }
-  for (const CrashLog::LargeFrame* frame : std::views::reverse(lost_frames)) {
+  std::ranges::reverse(lost_frames);
+  for (const CrashLog::LargeFrame* frame : lost_frames) {
     raise_signal(*frame,
                  frame->sent_at < measured_at ? std::optional(mtu.get_limit()) : std::nullopt);
   }

@@ -277,8 +277,8 @@ PathId LaneTable::select_path(size_t index, const PeerSession& session, Time now
   }
   if (spread_ == Spread::kWithSparePort) {
     // The spare path is the last choice, even of the lanes that are on it.
-    std::ranges::stable_partition(
-        candidates, [spare = find_spare_path(format)](PathId path) { return path != spare; });
+    std::stable_partition(candidates.begin(), candidates.end(),
+                          [spare = find_spare_path(format)](PathId path) { return path != spare; });
   }
   const auto find_path = [&](const auto&... predicates) {
     auto best = candidates.end();
