@@ -3,7 +3,8 @@ overlay_add_test(verifier_test SOURCES verifier_test.cc LIBRARIES overlay_adopt)
 set_tests_properties(verifier_test PROPERTIES LABELS system)
 
 include(../harness/fleet_tests.cmake)
-add_fleet_tests(fast_path test_cutover.py test_open_lanes_lose_nothing_in_a_restart)
+add_fleet_tests(fast_path test_cutover.py test_open_lanes_lose_nothing_in_a_restart
+  test_slow_handover_repeats_no_frame)
 add_fleet_tests(fast_path test_path_selection.py test_ordinary_firewall_keeps_the_fast_path
   test_frames_follow_routes_and_neighbors)
 

@@ -1,8 +1,9 @@
 """Guests' connections through a whole cutover, with their frames on the fast path."""
 
 import signal
+import time
 
-from harness import DatagramStream, LinuxGuest, TcpStream
+from harness import DatagramStream, LinuxGuest, TcpStream, wait_until
 from path_checks import adopt_host, assert_clean, assert_fast_path, create_adopted_pair, set_stage
 
 
@@ -52,4 +53,28 @@ def test_open_lanes_lose_nothing_in_a_restart(fleet):
         stream.wait_for_progress()
         host.start_daemon()
         assert_fast_path(host, "geneve")
+    assert_clean(*streams)
+
+
+def test_slow_handover_repeats_no_frame(fleet):
+    """The kernel delivers while the new process is stopped, and the peer fences the silent host."""
+    first, second = create_adopted_pair(fleet)
+    streams = [DatagramStream(first, second), DatagramStream(second, first),
+               TcpStream(second, first)]
+    set_stage(fleet, "switched")
+    host = first.host
+    log_path = host.get_log_path("overlayd")
+    for commit_count in range(3):
+        assert_fast_path(host, "geneve")
+        old_daemon = host.daemon
+        host.start_daemon("--handover", waits=False)
+        # The stop must come within a few milliseconds of the commit.
+        deadline = time.monotonic() + 30
+        while log_path.read_text().count("committed") == commit_count:
+            assert time.monotonic() < deadline
+        host.daemon.send_signal(signal.SIGSTOP)
+        resume_count = streams[1].sent_count + 150
+        wait_until(lambda: streams[1].sent_count > resume_count, "the peer has sent for 0.3 s")
+        host.daemon.send_signal(signal.SIGCONT)
+        old_daemon.wait(30)
     assert_clean(*streams)
