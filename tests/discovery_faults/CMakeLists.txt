@@ -1,0 +1,15 @@
+include(../harness/fleet_tests.cmake)
+add_fleet_tests(discovery_faults test_crashes.py
+  test_replica_is_killed_while_vms_change
+  test_host_process_is_killed_during_a_migration
+  test_guest_leaves_or_arrives_while_a_host_process_is_down)
+add_fleet_tests(discovery_faults test_joining.py
+  test_rollout_continues_without_a_refused_host_and_hands_back)
+add_fleet_tests(discovery_faults test_restore.py
+  test_reports_repair_a_restored_inventory
+  test_restore_does_not_interrupt_a_vm_that_the_snapshot_lacks
+  test_host_does_not_resume_from_a_revision_that_the_store_has_repeated)
+add_fleet_tests(discovery_faults test_reuse.py
+  test_port_name_is_reused_in_another_network
+  test_successor_does_not_get_the_tags_of_a_deleted_vm)
+add_fleet_tests(discovery_faults test_state_file.py test_host_recovers_from_a_damaged_state_file)
