@@ -6,6 +6,8 @@
 #include <openssl/sha.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "common/address.h"
 #include "common/certificates.h"
 #include "common/file.h"
@@ -212,8 +214,12 @@ grpc::Status FleetService::HandBackHosts(grpc::ServerContext* context,
     replica_.synchronize();
     std::vector<std::string> names;
     replica_.read_state([&](const FleetState& state) {
+      // Their take-over may still be running. An agent runs the hand-back after it.
+      const std::vector<std::string> due_names = list_due_hosts(state.plan);
+      const std::set<std::string> adopting_names(due_names.begin(), due_names.end());
       for (const auto& [name, entry] : state.inventory.get_hosts()) {
-        if (entry.host.reports_ports() && entry.host.has_adoption()) {
+        if (entry.host.reports_ports() &&
+            (entry.host.has_adoption() || adopting_names.contains(name))) {
           names.push_back(name);
         }
       }
