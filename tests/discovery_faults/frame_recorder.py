@@ -56,7 +56,8 @@ class FrameRecorder:
 
     def _send_frames(self):
         for sender, descriptor in self._descriptors.items():
-            macs = {guest.index: guest.mac for guest in self._descriptors if guest.mac != sender.mac}
+            macs = {guest.index: guest.mac for guest in self._descriptors
+                    if guest.mac != sender.mac}
             for index, mac in {**macs, BROADCAST_INDEX: BROADCAST_MAC}.items():
                 payload = PAYLOAD.pack(ETHER_TYPE, sender.index, index, self.round_number)
                 os.write(descriptor,
@@ -81,8 +82,9 @@ class FrameRecorder:
 
         def list_silent_pairs():
             with self._lock:
+                pairs = itertools.permutations(guests or self._descriptors, 2)
                 return [(sender.name, receiver.name)
-                        for sender, receiver in itertools.permutations(guests or self._descriptors, 2)
+                        for sender, receiver in pairs
                         for index in (receiver.index, BROADCAST_INDEX)
                         if sender.vni == receiver.vni
                         and max(self._arrivals.get((sender, index, receiver), [0])) < first_round]
@@ -98,7 +100,8 @@ class FrameRecorder:
         """Returns the rounds since `first_round` whose unicast frames were lost, by pair."""
         rounds = set(range(first_round, self.round_number))
         self.wait_for_connectivity(guests)
-        lost = {(sender.name, receiver.name): rounds - set(self.get_unicast_rounds(sender, receiver))
+        lost = {(sender.name, receiver.name):
+                rounds - set(self.get_unicast_rounds(sender, receiver))
                 for sender, receiver in itertools.permutations(guests, 2)
                 if sender.vni == receiver.vni}
         return {pair: sorted(numbers) for pair, numbers in lost.items() if numbers}

@@ -85,7 +85,8 @@ def test_hand_back_succeeds_on_a_host_that_has_refused_its_take_over(fleet):
     wait_for_vm(fleet, LinuxGuest(host).mac)
     host.run_shell("ip address add 10.9.9.9/24 dev br100")
     fleet.run_overlayctl("rollout", "start", "--bake=0s", "--skip-preflight")
-    wait_until(lambda: any("10.9.9.9" in entry["detail"] for entry in fleet.get_status()["blockers"]),
+    wait_until(lambda: any("10.9.9.9" in entry["detail"]
+                           for entry in fleet.get_status()["blockers"]),
                "status names the obstacle")
     fleet.run_overlayctl("rollback", "--hand-back")
     assert host.get_owner() == "kernel"

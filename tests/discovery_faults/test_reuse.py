@@ -5,8 +5,8 @@ import itertools
 import pytest
 
 from harness import TapGuest
-from scripted_cloud import (create_reporting_hosts, find_vm, remove_domain, start_agent, wait_for_vm,
-                            write_domain)
+from scripted_cloud import (create_reporting_hosts, find_vm, remove_domain, start_agent,
+                            wait_for_vm, write_domain)
 
 INHERITS_TAGS = pytest.mark.xfail(
     strict=True, raises=AssertionError,
@@ -62,8 +62,9 @@ def test_port_name_is_reused_in_another_network(fleet, recorder, outage, has_sam
 ])
 def test_successor_does_not_get_the_tags_of_a_deleted_vm(fleet, recorder, outage, successor_kind):
     h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=2)
-    fleet.run_overlayctl("network", "add", "shop", "--vni=100", "--default=deny", "--default-tags=1",
-                         "--rule=allow:7:7", "--rule=allow:1:1", "--libvirt-tags=true")
+    fleet.run_overlayctl("network", "add", "shop", "--vni=100", "--default=deny",
+                         "--default-tags=1", "--rule=allow:7:7", "--rule=allow:1:1",
+                         "--libvirt-tags=true")
     for stage in ("expanded", "switched"):
         fleet.run_overlayctl("stage", stage, "--all", "--wait")
     deleted, privileged, ordinary = TapGuest(h1), TapGuest(h2), TapGuest(h2)
