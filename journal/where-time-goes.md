@@ -90,3 +90,18 @@ of h77, on one of those two machines, and begin with its `take-over`. The rest a
 ## One idle machine
 
 The next question is whether 40 adopted hosts and `thousand-local.toml` pass on 32 cores that run nothing else. One machine answers it.
+
+All runs are of commit 22cc6b24. [docs/scale.md](../docs/scale.md#from-kernel-vxlan) has their figures.
+
+The first 40-host run sent only 120,000 of its 300,000 frames/s, as an earlier one had, and its `take-over` reached no controller. The lab had one generator and one fabric thread for the whole machine.
+That suffices for vhost-user, but a write to a TAP device runs the host's bridge and VXLAN device in the writer's thread. With nine of each, the next two runs kept the rate.
+
+Seed 9213 lost one frame, from h25's kernel to h19, which crossed the fabric at 34.92 s, during the large adoption wave. It is untraced.
+
+| Step, seeds 9212 and 9213 | Took | Limit | 50% | 90% | Last | Until 90%, the hosts were |
+|---|---|---|---|---|---|---|
+| Adopt 36, four at a time | 38.7; 42.8 | 22.5 | 22.9; 26.9 | 38.7; 42.7 | 38.7; 42.8 | Waiting for peers 42-46%, which includes the 2 s of observation, for a controller 21-24%, for the shared RTNL lock 5-10%; computing 17% |
+| Switch | 0.41; 0.69 | 0.02 | 0.27; 0.33 | 0.36; 0.46 | 0.37; 0.61 | Waiting for a controller 95% |
+| Roll back | 0.69; 1.46 | 0.02 | 0.16; 0.60 | 0.18; 1.26 | 0.18; 1.36 | Waiting for a controller 91-99% |
+
+An adoption took 4.3 to 4.8 s, within twice its limit. The stage steps are 20 to 70 times theirs, and the samples do not show what the controller waits for.

@@ -119,3 +119,9 @@ set_tests_properties(simulation_with_removal-release PROPERTIES
   LABELS simulation PROCESSORS 2 TIMEOUT 900)
 add_simulation_test(default_resend_without_lane-pause --disable lane-pause --expect "P6 lost"
   --count 200 --check-resend --loss-repair 0 --faults stage,partition)
+
+# Expected failures: see journal/path-counts.md.
+foreach(seed 85021916 85022170)
+  add_simulation_test(open_loss_${seed} --seed ${seed})
+  set_tests_properties(simulation_open_loss_${seed} PROPERTIES PASS_REGULAR_EXPRESSION "seed ${seed}: P6 ")
+endforeach()
