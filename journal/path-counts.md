@@ -74,3 +74,12 @@ The goal of 50,000 new seeds without a failure is not met: 11 of the 50,000 from
 | 85022170, 85036885, 85042537, 85042972 | A frame is lost. | The receiver has read it, and apparently holds it behind a gap of `loss_repair` and then counts it in `drop_fenced`. In the first and third, the sender loses power before it can resend. |
 | 85021916 | A frame is lost. | Not traced. Both hosts are killed within 0.6 s of its arrival. |
 | 85001740 | A false too-big signal. | Apparently a lane that left a path whose MTU fell to 1627 for one of 1613, although the frame of 1626 bytes fitted the first. |
+
+## Two races in owner changes
+
+Both failed one whole test run on a nearly idle machine.
+
+- About one take-over in 100 made a sender wait 110 ms. The receiver forgot every VXLAN path's last frame when its tables called it managed, which is some time after the owner change.
+  A frame with a lease from that interval could then never be found in a report. The receiver now forgets only the frames from before the change.
+  The first guess was another fault with the same symptom: the classifier's counts restart at zero after a hand-back, and the worker took that for a new frame without headers. Fixing only that left 2 stalls in 132 take-overs.
+- A hand-back without `overlayd` waited for the last packets while the classifier was still sending, and reordered one frame. It now removes the next hops first. No deterministic test shows this race.

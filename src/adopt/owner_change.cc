@@ -6,6 +6,7 @@
 
 #include "adopt/daemon_client.h"
 #include "adopt/refusal_error.h"
+#include "bridge/fast_path/fast_path.h"
 #include "io/probe/spread_meter.h"
 
 namespace overlay::adopt {
@@ -123,6 +124,7 @@ void give_traffic_to_daemon(AdminChannel& channel, const OwnerChangeOptions& opt
 void give_traffic_to_kernel(Steering& steering, const OwnerChangeOptions& options) {
   std::optional<AdminChannel> channel = connect_if_running(options);
   if (!channel) {
+    bridge::FastPath::stop_sending(steering);
     wait_for_stopped_daemon(options);
     channel = connect_if_running(options);
   }

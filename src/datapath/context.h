@@ -71,6 +71,8 @@ struct Context {
   bool is_unmanaged = false;
   /// From this time the kernel may receive this host's VXLAN, which leaves no receipts.
   protocol::Time kernel_may_receive_at = protocol::kNever;
+  /// When a finished take-over ended that, if the tables still call this host unmanaged.
+  protocol::Time taken_over_at = protocol::kNever;
   /// When that last ended, if EngineConfig::shares_kernel_port.
   protocol::Time kernel_received_until = protocol::kDistantPast;
   /// Every packet that arrived before this time has been processed. Fences expire by it and not by

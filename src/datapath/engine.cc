@@ -206,7 +206,9 @@ std::vector<schema::MoveReport> Engine::get_move_reports() const {
 
 void Engine::set_release_schedule(std::shared_ptr<const ReleaseSchedule> schedule) {
   Pipeline& pipeline = implementation_->begin_operation();
-  pipeline.context.release_schedule = std::move(schedule);
+  if (const auto earlier = std::exchange(pipeline.context.release_schedule, std::move(schedule))) {
+    pipeline.context.taken_over_at = earlier->get_change_time();
+  }
   for (const auto& [address, peer] : pipeline.tables.get_peers()) {
     peer->apply_policy();
   }
@@ -246,6 +248,7 @@ std::optional<Time> Engine::advance_flush(wire::Ipv4Address address, Time time) 
   if (Context& context = pipeline.context; context.is_unmanaged) {
     // The owner changes right after this flush, and the receipts lack what the kernel delivers.
     context.kernel_may_receive_at = std::min(context.kernel_may_receive_at, context.now);
+    context.taken_over_at = protocol::kNever;
   }
   Peer* peer = pipeline.tables.find_peer(address);
   const Time last_sent =

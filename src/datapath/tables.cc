@@ -404,6 +404,7 @@ void Tables::set_unmanaged(bool is_unmanaged) {
     return;
   }
   if (is_unmanaged) {
+    context_.taken_over_at = protocol::kNever;
     context_.kernel_may_receive_at =
         context_.policy.is_joined ? context_.now + kHandBackDuration : context_.now;
     // The kernel decodes no aliases, and a notice makes a sender stop using them.
@@ -424,13 +425,16 @@ void Tables::set_unmanaged(bool is_unmanaged) {
   if (has_kernel_frames) {
     context_.kernel_received_until = context_.now;
   }
+  const protocol::Time taken_over_at = std::min(
+      context_.now, context_.release_schedule ? context_.release_schedule->get_change_time()
+                                              : context_.taken_over_at);
   for (const auto& [address, peer] : peers_) {
     // A sender whose tables lag learns of the adoption from the lease reply that this prompts.
     peer->send_stage_notices();
     peer->get_inbound().invalidate_receipts(context_.now);
     peer->get_inbound_aliases().on_lease_request(/*uses_aliases=*/false, context_.now);
     if (has_kernel_frames) {
-      peer->get_inbound().on_kernel_frames(context_.now);
+      peer->get_inbound().on_kernel_frames(taken_over_at, context_.now);
     }
     for (uint8_t worker = 0; worker < wire::kMaxWorkerCount; ++worker) {
       const uint16_t port = wire::kFirstLanePort + worker * wire::kLaneCount;

@@ -24,6 +24,16 @@ bool FastPath::has_maps(const Steering& steering) {
   return steering.get_receiver_sets() != nullptr;
 }
 
+void FastPath::stop_sending(const Steering& steering) {
+  if (!has_maps(steering)) {
+    return;
+  }
+  HashMap<wire::Ipv4Address, NextHop> next_hops(steering.get_egress_program(), "next_hop_map");
+  for (const auto& [peer, hop] : next_hops.list_entries()) {
+    next_hops.remove_entry(peer);
+  }
+}
+
 FastPath::FastPath(Steering& steering, Netlink& netlink, const Settings& settings)
     : steering_(steering),
       netlink_(netlink),

@@ -34,6 +34,8 @@ class FastPath {
 
   /// False while the devices have the programs of a release without a fast path.
   static bool has_maps(const Steering& steering);
+  /// The classifier otherwise sends until its leases end, also without overlayd.
+  static void stop_sending(const Steering& steering);
   /// Throws std::runtime_error.
   FastPath(Steering& steering, Netlink& netlink, const Settings& settings);
 

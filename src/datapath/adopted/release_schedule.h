@@ -28,6 +28,8 @@ class ReleaseSchedule {
 
   /// Call before set_drain_time().
   void set_change_time(protocol::Time time) { change_time_ = time; }
+  /// protocol::kNever until the owner changes.
+  protocol::Time get_change_time() const { return change_time_; }
   void set_drain_time(wire::Ipv4Address peer, protocol::Time time) { drain_times_.at(peer) = time; }
 
   /// protocol::kNever until the paths to `peer` are drained. Not after `arrival_time` if the frame
@@ -44,7 +46,7 @@ class ReleaseSchedule {
   }
 
  private:
-  std::atomic<protocol::Time> change_time_;
+  std::atomic<protocol::Time> change_time_ = protocol::kNever;
   std::map<wire::Ipv4Address, std::atomic<protocol::Time>> drain_times_;
 };
 

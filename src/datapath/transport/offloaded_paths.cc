@@ -42,6 +42,10 @@ void OffloadedPaths::collect_deliveries() {
   protocol::visit_paths(protocol::kAllPaths, [&](PathId path) {
     OffloadedDeliveries deliveries =
         offload_->read_deliveries(peer_.get_address(), worker_index_, path);
+    if (deliveries.last_delivered_at == protocol::kDistantPast) {
+      // A hand-back removes the records, and those of the next take-over count from zero.
+      worker_->offload->frame_counts[path] = deliveries.frame_count;
+    }
     const uint32_t new_count =
         deliveries.frame_count -
         std::exchange(worker_->offload->frame_counts[path], deliveries.frame_count);

@@ -54,10 +54,10 @@ void InboundPeer::expire_fences(uint8_t worker, Time read_until) {
   }
 }
 
-void InboundPeer::on_kernel_frames(Time now) {
+void InboundPeer::on_kernel_frames(Time end_time, Time now) {
   for (InboundWorker& worker : workers_) {
     visit_paths(get_format_paths(wire::kOldFormat), [&](PathId path) {
-      worker.paths.on_unknown_frames(path, now);
+      worker.paths.on_uncounted_frames(path, end_time, now);
       worker.update_snapshot(path);
     });
   }

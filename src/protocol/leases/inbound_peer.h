@@ -100,8 +100,8 @@ class InboundPeer {
     return InboundPaths::has_earlier_mapping(*record_, address_, mapping, now);
   }
   void expire_fences(uint8_t worker, Time read_until);
-  /// This host's kernel may have delivered a frame of any old-format path until `now`.
-  void on_kernel_frames(Time now);
+  /// This host's kernel may have delivered a frame of any old-format path until `end_time`.
+  void on_kernel_frames(Time end_time, Time now);
   wire::Ipv4Address get_address() const { return address_; }
 
   /// The peer can send only the old format, and was granted it at the contracted stage.

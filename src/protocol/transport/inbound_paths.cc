@@ -131,6 +131,16 @@ void InboundPaths::on_unknown_frames(PathId path, Time now) {
   invalidate_count(path);
 }
 
+void InboundPaths::on_uncounted_frames(PathId path, Time end_time, Time now) {
+  if (find_last_headers(path) == nullptr || is_after_last_frame(path, end_time, now)) {
+    const bool is_idle = last_frames_[path].fingerprint == wire::kNoFrameFingerprint ||
+                         is_after_last_frame(path, end_time, now);
+    return on_unknown_frames(path, is_idle ? end_time : now);
+  }
+  invalidate_count(path);
+  headers_.get_slot(path).count = last_frames_[path].count;
+}
+
 void InboundPaths::invalidate_count(PathId path) { last_frames_[path].count += kUnknownFrameCount; }
 
 void InboundPaths::set_provisional_frames(const std::array<LastFrame, kPathCount>& frames) {

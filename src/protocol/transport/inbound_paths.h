@@ -70,6 +70,8 @@ class InboundPaths {
   void on_overtaken_frame(PathId path, Time now) { last_frames_[path].ticks = to_ticks(now); }
   /// Any number of frames may have been delivered until `now`, and the last one is unknown.
   void on_unknown_frames(PathId path, Time now);
+  /// The same until `end_time`. A later frame remains the last one.
+  void on_uncounted_frames(PathId path, Time end_time, Time now);
   HeaderSlot& get_header_slot(PathId path) { return headers_.get_slot(path); }
   LastHeaders& get_headers() { return headers_; }
   /// `frames` are what the previous process knew while a classifier delivered frames too. They are
