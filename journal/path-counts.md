@@ -81,5 +81,5 @@ Both failed one whole test run on a nearly idle machine.
 
 - About one take-over in 100 made a sender wait 110 ms. The receiver forgot every VXLAN path's last frame when its tables called it managed, which is some time after the owner change.
   A frame with a lease from that interval could then never be found in a report. The receiver now forgets only the frames from before the change.
-  The first guess was another fault with the same symptom: the classifier's counts restart at zero after a hand-back, and the worker took that for a new frame without headers. Fixing only that left 2 stalls in 132 take-overs.
+  The first guess was another fault with the same symptom: the classifier's counts restart at zero after a hand-back, and the worker took that for a new frame without headers. Fixing only that left 2 stalls in 132 take-overs, and fixing both left none in another 132.
 - A hand-back without `overlayd` waited for the last packets while the classifier was still sending, and reordered one frame. It now removes the next hops first. No deterministic test shows this race.
