@@ -1,4 +1,6 @@
 overlay_add_proto(overlay_schema FILES tables.proto diagnostics.proto)
+target_sources(overlay_schema PRIVATE rule.cc)
+target_link_libraries(overlay_schema PRIVATE fmt::fmt)
 overlay_add_proto(overlay_host_api GRPC FILES host_api.proto LIBRARIES overlay_schema)
 overlay_add_proto(overlay_control_schema FILES inventory.proto waves.proto LIBRARIES overlay_schema)
 overlay_add_proto(overlay_operator_api GRPC FILES operator_api.proto LIBRARIES overlay_control_schema)

@@ -31,6 +31,8 @@ enum class Capability : uint8_t {
   kLossRepair = 22,
   /// Reports each path by a count and its last frame's headers, and reads such reports.
   kPathCounts = 23,
+  /// Obeys Rule.protocol, Network.stateful and Network.audit, and answers a RuleCommand.
+  kConnectionRules = 28,
 };
 
 using CapabilitySet = uint32_t;
@@ -53,6 +55,7 @@ inline constexpr CapabilitySet kLocalCapabilities =
     to_set(Capability::kPathFences) | to_set(Capability::kRoutes) |
     to_set(Capability::kExemptHosts) | to_set(Capability::kEcho) | to_set(Capability::kAliases) |
     to_set(Capability::kLossRepair) | to_set(Capability::kNewFormatFallback) |
-    to_set(Capability::kPathCounts) | to_set(Capability::kOffloadedPackets);
+    to_set(Capability::kPathCounts) | to_set(Capability::kOffloadedPackets) |
+    to_set(Capability::kConnectionRules);
 
 }  // namespace overlay::wire
