@@ -212,6 +212,11 @@ class DatagramStream(FrameStream):
     path."""
 
     def _open_descriptors(self, sender, receiver):
+        # Linux lets new packets overtake those that have waited for ARP. This entry ages as usual.
+        if not sender.run_shell(f"ip neighbor show {receiver.ipv4} nud permanent"):
+            sender.run_shell(
+                f"ip neighbor replace {receiver.ipv4} lladdr {receiver.mac} dev eth0 nud reachable"
+            )
         with receiver.enter_namespace():
             server = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         server.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)

@@ -5,6 +5,7 @@ Each starts beside the other's device keeper, and this release must replace the 
 --control restarts only this release.
 """
 
+import contextlib
 import os
 import select
 import signal
@@ -25,7 +26,9 @@ def run_test(is_control):
 
     def has_current_keeper():
         pid = find_keeper_pid("/dev/net/tun")
-        return pid and os.path.samefile(f"/proc/{pid}/exe", BIN_DIRECTORY / "overlayd")
+        # The previous keeper can exit between the two calls.
+        with contextlib.suppress(FileNotFoundError):
+            return pid and os.path.samefile(f"/proc/{pid}/exe", BIN_DIRECTORY / "overlayd")
 
     previous = ("overlayd" if is_control else
                 os.path.abspath(f"{os.environ['PREVIOUS_RELEASE']}/overlayd"))
