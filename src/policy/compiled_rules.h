@@ -1,0 +1,174 @@
+// The compiled form of a network's rules: bytes without pointers, which Policy builds and which
+// overlayd and the classifier evaluate with the functions below.
+//
+// A source's tags, a destination's tags and a packet's service each select the set of rules that
+// they satisfy. The lowest rule in all three sets decides. So the cost of a packet depends neither
+// on the number of rules nor on the number of port ranges.
+#pragma once
+
+#include <array>
+
+#include "policy/packet.h"
+
+namespace overlay::policy {
+
+inline constexpr uint32_t kMaxRuleCount = 256;
+inline constexpr uint32_t kRuleWordCount = kMaxRuleCount / 64;
+
+/// One bit for each rule, in order.
+using RuleSet = std::array<uint64_t, kRuleWordCount>;
+
+/// The rules whose tag conditions a VM satisfies, in each of its two roles.
+struct EndpointRules {
+  RuleSet as_source;
+  RuleSet as_destination;
+};
+
+/// A node of the radix tree from a Service to its RuleSet. The levels take the class, the upper 10
+/// bits of the port and its lower 6. Without kLeafFlag, it is the offset of the next level in
+/// units of kPageSize. With it, it is the index of a RuleSet.
+using ServiceNode = uint16_t;
+inline constexpr ServiceNode kLeafFlag = 0x8000;
+inline constexpr uint32_t kLowPortBitCount = 6;
+inline constexpr uint32_t kPageSize = sizeof(ServiceNode) << kLowPortBitCount;
+
+/// A bucket of the hash table from a tag to the rules that name it.
+struct TagBucket {
+  static constexpr uint32_t kSize = 4;
+
+  std::array<uint32_t, kSize> tags;
+  /// Of an EndpointRules. 0 in a free element.
+  std::array<uint32_t, kSize> offsets;
+};
+
+/// It is at offset 0, and the ServiceNode of each class follows it.
+struct RulesHeader {
+  /// The rules without a tag condition.
+  EndpointRules untagged_rules;
+  RuleSet allowing_rules;
+  uint32_t rule_sets_offset;
+  uint32_t tag_buckets_offset;
+  uint32_t tag_bucket_mask;
+  uint32_t tag_multiplier;
+  uint16_t rule_count;
+  uint8_t allows_by_default;
+  uint8_t is_stateful;
+  uint8_t is_audited;
+  /// Some rule has a protocol, or the network is stateful.
+  uint8_t inspects_packets;
+  /// The network is stateful, or its rules have ports, which only a first fragment shows.
+  uint8_t needs_connection_table;
+};
+
+/// Compiled rules lie within a block of this size.
+inline constexpr uint32_t kBlockSize = 2 << 20;
+
+struct RulesView {
+  const uint8_t* block;
+  uint32_t base_offset;
+
+  /// The classifier's blocks have room for any `Value` behind their last offset.
+  template <typename Value>
+  OVERLAY_POLICY_STEP const Value& get_value(uint32_t offset) const {
+    return *reinterpret_cast<const Value*>(
+        block + mask_index(base_offset + offset, kBlockSize - alignof(Value)));
+  }
+  OVERLAY_POLICY_STEP const RulesHeader& get_header() const { return get_value<RulesHeader>(0); }
+};
+
+enum class Reason : uint8_t {
+  /// The rule or the default matches the packet itself.
+  kByRule,
+  /// The packet belongs to a connection that the rule or the default allows.
+  kReply,
+  /// The packet is an ICMP error for such a connection.
+  kRelated,
+  /// These two involve no rule. The packet is PacketKind::kExempt in a stateful network.
+  kExempt,
+  /// The first fragment of its datagram was allowed.
+  kFragment,
+};
+
+struct Verdict {
+  /// RulesHeader::rule_count stands for the default.
+  uint16_t rule_index;
+  Reason reason;
+  /// An audit does not change it.
+  bool is_allowed;
+
+  OVERLAY_POLICY_STEP bool has_rule() const { return reason < Reason::kExempt; }
+  bool operator==(const Verdict&) const = default;
+};
+
+OVERLAY_POLICY_STEP constexpr uint32_t hash_tag(uint32_t tag, uint32_t multiplier) {
+  return (uint64_t{tag} * multiplier * 0x9E3779B97F4A7C15) >> 40;
+}
+
+/// `endpoint` must have begun as RulesHeader::untagged_rules.
+OVERLAY_POLICY_STEP void add_tag_rules(const RulesView& rules, uint32_t tag,
+                                       EndpointRules& endpoint) {
+  const RulesHeader& header = rules.get_header();
+  const auto& bucket = rules.get_value<TagBucket>(
+      header.tag_buckets_offset +
+      (hash_tag(tag, header.tag_multiplier) & header.tag_bucket_mask) * sizeof(TagBucket));
+  // Without a match, this selects the header's `untagged_rules`.
+  uint32_t offset = 0;
+  OVERLAY_POLICY_UNROLL
+  for (uint32_t index = 0; index < TagBucket::kSize; ++index) {
+    offset |= bucket.tags[index] == tag ? bucket.offsets[index] : 0;
+  }
+  const auto& tag_rules = rules.get_value<EndpointRules>(offset);
+  OVERLAY_POLICY_UNROLL
+  for (uint32_t index = 0; index < kRuleWordCount; ++index) {
+    endpoint.as_source[index] |= tag_rules.as_source[index];
+    endpoint.as_destination[index] |= tag_rules.as_destination[index];
+  }
+}
+
+OVERLAY_POLICY_STEP const RuleSet& find_service_rules(const RulesView& rules, Service service) {
+  const auto port = static_cast<uint16_t>(service);
+  uint32_t node =
+      rules.get_value<ServiceNode>(sizeof(RulesHeader) + (service >> 16) * sizeof(ServiceNode));
+  if (node < kLeafFlag) {
+    node = rules.get_value<ServiceNode>(node * kPageSize +
+                                        (port >> kLowPortBitCount) * sizeof(ServiceNode));
+  }
+  if (node < kLeafFlag) {
+    node = rules.get_value<ServiceNode>(node * kPageSize +
+                                        port % (1U << kLowPortBitCount) * sizeof(ServiceNode));
+  }
+  return rules.get_value<RuleSet>(rules.get_header().rule_sets_offset +
+                                  (node - kLeafFlag) * sizeof(RuleSet));
+}
+
+/// Applies the rules alone.
+OVERLAY_POLICY_STEP Verdict match_rules(const RulesView& rules, const EndpointRules& source,
+                                        const EndpointRules& destination, Service service) {
+  const RulesHeader& header = rules.get_header();
+  const RuleSet& service_rules = find_service_rules(rules, service);
+  OVERLAY_POLICY_UNROLL
+  for (uint32_t index = 0; index < kRuleWordCount; ++index) {
+    if (const uint64_t matches =
+            source.as_source[index] & destination.as_destination[index] & service_rules[index]) {
+      const uint32_t bit_index = __builtin_ctzll(matches);
+      return {static_cast<uint16_t>(index * 64 + bit_index), Reason::kByRule,
+              (header.allowing_rules[index] >> bit_index & 1) != 0};
+    }
+  }
+  return {header.rule_count, Reason::kByRule, header.allows_by_default != 0};
+}
+
+/// False only if no destination would get the packets from `source` to `service`.
+OVERLAY_POLICY_STEP bool may_open_connection(const RulesView& rules, const EndpointRules& source,
+                                             Service service) {
+  const RulesHeader& header = rules.get_header();
+  const RuleSet& service_rules = find_service_rules(rules, service);
+  uint64_t matches = header.allows_by_default | header.is_audited;
+  OVERLAY_POLICY_UNROLL
+  for (uint32_t index = 0; index < kRuleWordCount; ++index) {
+    matches |= source.as_source[index] & service_rules[index] & header.allowing_rules[index];
+  }
+  return matches != 0;
+}
+
+}  // namespace overlay::policy

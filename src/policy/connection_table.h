@@ -1,0 +1,346 @@
+// The connections of one local VM. The classifier, all workers and the next process share the
+// table, so it has no lock and no pointer, and a writer may end at any instruction.
+//
+// An entry only records that the VM has opened a connection. Whether the rules allow that is judged
+// for each reply, so a change of the rules needs no pass over the table.
+//
+// A change of the layout needs new names for the classifier's map and for the runtime files.
+#pragma once
+
+#include <array>
+
+#include "policy/packet.h"
+
+namespace overlay::policy {
+
+/// They are ordered by their timeouts.
+enum class Phase : uint8_t {
+  kAbsent,
+  /// A writer is replacing the entry's key.
+  kReserved,
+  /// The key is that of a datagram whose first fragment was allowed.
+  kFragmented,
+  /// The peer has sent a reset, which the VM may have ignored.
+  kReset,
+  kClosed,
+  /// The peer has opened this flow, so the VM's packets must not. Also a kAcceptedStream that ends.
+  kAcceptedFlow,
+  /// The VM has sent a SYN.
+  kOpening,
+  /// The VM has sent a packet of another protocol than TCP.
+  kOpenFlow,
+  /// The VM has answered a SYN.
+  kAcceptedStream,
+  /// The VM has sent a segment of a connection whose SYN the table has not seen.
+  kResumed,
+  kFinSent,
+  kFinReceived,
+  kOpenStream,
+  /// Only a result of select_next_phase(): the entry keeps its phase and its time.
+  kUnchanged = 15,
+};
+
+enum class Event : uint8_t {
+  kSentSyn,
+  kSentSynAck,
+  kSentSegment,
+  kSentFin,
+  kSentReset,
+  kSentDatagram,
+  kReceivedReply,
+  kReceivedFin,
+  kReceivedReset,
+  /// A packet of another protocol than TCP was delivered, and not as a reply.
+  kAcceptedDatagram,
+  kAllowedFirstFragment,
+  kQuery,
+};
+
+/// True if the VM has opened the connection, so that its replies can be allowed.
+OVERLAY_POLICY_STEP constexpr bool is_opened_by_vm(Phase phase) {
+  return phase >= Phase::kReset && phase != Phase::kAcceptedFlow && phase != Phase::kAcceptedStream;
+}
+
+constexpr Phase select_next_phase(Event event, Phase phase) {
+  using enum Phase;
+  const bool is_accepted = phase == kAcceptedFlow || phase == kAcceptedStream;
+  const Phase refreshed = phase == kAbsent ? kUnchanged : phase;
+  switch (event) {
+    case Event::kSentSyn:
+      return kOpening;
+    case Event::kSentSynAck:
+      // Both sides can open at once.
+      return phase == kOpening ? kOpening : kAcceptedStream;
+    case Event::kSentSegment:
+      return phase == kOpening                     ? kOpenStream
+             : phase == kAbsent || phase == kReset ? kResumed
+                                                   : phase;
+    case Event::kSentFin:
+      return is_accepted                                 ? kAcceptedFlow
+             : phase == kFinReceived || phase == kClosed ? kClosed
+                                                         : kFinSent;
+    case Event::kSentReset:
+      // The VM also resets a stale segment that answers its SYN, and then repeats the SYN.
+      return is_accepted ? kAcceptedFlow : phase == kAbsent ? kUnchanged : kClosed;
+    case Event::kSentDatagram:
+      // If the peer's packets stop or are denied, the flow expires, and the VM then opens its own.
+      return is_accepted ? kUnchanged : kOpenFlow;
+    case Event::kReceivedReply:
+      return is_accepted || phase == kReset || phase == kClosed ? kUnchanged : refreshed;
+    case Event::kReceivedFin:
+      return is_accepted                                               ? kAcceptedFlow
+             : phase == kAbsent || phase == kReset || phase == kClosed ? kUnchanged
+             : phase == kFinSent                                       ? kClosed
+                                                                       : kFinReceived;
+    case Event::kReceivedReset:
+      return is_accepted                                               ? kAcceptedFlow
+             : phase == kAbsent || phase == kReset || phase == kClosed ? kUnchanged
+                                                                       : kReset;
+    case Event::kAcceptedDatagram:
+      return phase == kAbsent ? kAcceptedFlow : phase;
+    case Event::kAllowedFirstFragment:
+      return kFragmented;
+    case Event::kQuery:
+      break;
+  }
+  return kUnchanged;
+}
+
+/// The results of select_next_phase() for one event, 4 bits for each phase.
+using Transitions = uint64_t;
+
+consteval Transitions tabulate_transitions(Event event) {
+  Transitions transitions = 0;
+  for (uint32_t index = 0; index < 16; ++index) {
+    transitions |= static_cast<uint64_t>(select_next_phase(event, static_cast<Phase>(index)))
+                   << 4 * index;
+  }
+  return transitions;
+}
+
+/// The monotonic clock in units of 2^32 ns, which is 4.3 s.
+using Ticks = uint32_t;
+inline constexpr Ticks kTickMask = (1 << 18) - 1;
+
+OVERLAY_POLICY_STEP constexpr Ticks to_ticks(uint64_t time_ns) { return time_ns >> 32 & kTickMask; }
+/// The least age of an entry that has been idle for over `seconds`.
+consteval Ticks to_age(uint64_t seconds) { return to_ticks(seconds * 1'000'000'000) + 3; }
+
+struct ConnectionEntry {
+  static constexpr uint32_t kPhaseShift = 18;
+  static constexpr uint32_t kKeyShift = 22;
+
+  /// The last packet's time, the phase and ConnectionKey::fields. 0 if it was never used.
+  uint64_t word;
+  uint64_t addresses;
+};
+
+struct ConnectionTable {
+  static constexpr uint32_t kBucketCount = 1 << 15;
+  /// A bucket is one cache line.
+  static constexpr uint32_t kBucketSize = 4;
+  static constexpr uint32_t kEntryCount = kBucketCount * kBucketSize;
+  /// A key can be in this many buckets. It is in none after an entry that was never used.
+  static constexpr uint32_t kProbeCount = 8;
+
+  alignas(64) std::array<ConnectionEntry, kEntryCount> entries;
+  /// The packets that would have opened a connection if the table had had room.
+  uint64_t refused_count;
+  /// The VM, for the next process. `owner_mac` is 0 in a free table.
+  uint64_t owner_mac;
+  uint64_t owner_id;
+  uint32_t owner_vni;
+};
+
+/// It is exact for IPv4. An IPv6 key has a hash of the two addresses, whose collisions give a
+/// sender nothing that a forged source address would not.
+struct ConnectionKey {
+  /// The kind of key, the protocol, and the two ports or a datagram's ID.
+  uint64_t fields;
+  uint64_t addresses;
+};
+
+OVERLAY_POLICY_STEP constexpr uint64_t join_addresses(uint64_t local, uint64_t remote) {
+  return (local << 32 | local >> 32) ^ remote;
+}
+
+/// `is_sent` tells whether the VM is the source of `packet`, or its destination.
+OVERLAY_POLICY_STEP ConnectionKey make_connection_key(const Packet& packet, bool is_sent) {
+  const uint64_t family = packet.ether_type == wire::kEtherTypeIpv6 ? 2 : 1;
+  const uint64_t local_port = is_sent ? packet.source_port : packet.destination_port;
+  const uint64_t remote_port = is_sent ? packet.destination_port : packet.source_port;
+  return {family << 40 | uint64_t{packet.protocol} << 32 | local_port << 16 | remote_port,
+          is_sent ? join_addresses(packet.source_address, packet.destination_address)
+                  : join_addresses(packet.destination_address, packet.source_address)};
+}
+
+OVERLAY_POLICY_STEP ConnectionKey make_datagram_key(const Packet& fragment) {
+  return {uint64_t{3} << 40 | uint64_t{fragment.protocol} << 32 | fragment.fragment_id,
+          join_addresses(fragment.destination_address, fragment.source_address)};
+}
+
+OVERLAY_POLICY_STEP uint64_t hash_key(const ConnectionKey& key) {
+  return wire::mix_bits(key.addresses + key.fields * 0xC2B2AE3D27D4EB4F);
+}
+
+/// Returns the entry number `step` of the search for the key with `hash`.
+OVERLAY_POLICY_STEP ConnectionEntry& get_entry(ConnectionTable& table, uint64_t hash,
+                                               uint64_t step) {
+  const uint64_t bucket = (hash >> 48) + step / ConnectionTable::kBucketSize * (hash >> 32 | 1);
+  return table.entries[mask_index(
+      bucket * ConnectionTable::kBucketSize + step % ConnectionTable::kBucketSize,
+      ConnectionTable::kEntryCount - 1)];
+}
+
+inline constexpr uint32_t kSearchLength =
+    ConnectionTable::kProbeCount * ConnectionTable::kBucketSize;
+
+OVERLAY_POLICY_STEP constexpr uint64_t make_word(uint64_t key_fields, Phase phase, Ticks time) {
+  return key_fields << ConnectionEntry::kKeyShift |
+         static_cast<uint64_t>(phase) << ConnectionEntry::kPhaseShift | time;
+}
+
+OVERLAY_POLICY_STEP constexpr Phase get_stored_phase(uint64_t word) {
+  return static_cast<Phase>(word >> ConnectionEntry::kPhaseShift & 0xf);
+}
+
+/// One more than the ticks since the last packet, because another CPU can have written a later
+/// time than `now`.
+OVERLAY_POLICY_STEP constexpr Ticks get_age(uint64_t word, Ticks now) {
+  return (now + 1 - word) & kTickMask;
+}
+
+/// An established TCP connection never expires. The time wraps after 13 days, so
+/// sweep_connections() must see every other entry before that.
+OVERLAY_POLICY_STEP constexpr Phase get_phase(uint64_t word, Ticks now) {
+  const Phase phase = get_stored_phase(word);
+  const Ticks timeout = phase <= Phase::kClosed ? to_age(8) : to_age(300);
+  return phase < Phase::kAcceptedStream && get_age(word, now) >= timeout ? Phase::kAbsent : phase;
+}
+
+/// A new entry can replace one with a lower priority. Those with priority 1, which a peer can
+/// cause, also replace each other.
+OVERLAY_POLICY_STEP constexpr uint32_t get_priority(Phase phase, Ticks age) {
+  if (phase == Phase::kAbsent) {
+    return 0;
+  }
+  if (phase == Phase::kReserved) {
+    return 3;
+  }
+  if (phase <= Phase::kAcceptedFlow || phase == Phase::kAcceptedStream) {
+    return 1;
+  }
+  // TCP's default keep-alive interval is 2 hours.
+  const bool is_idle = age >= (phase == Phase::kOpenStream ? to_age(7440) : to_age(30));
+  return phase == Phase::kResumed || is_idle ? 2 : 3;
+}
+
+/// Returns 0 if an entry with `priority` must not replace that with `word`. Otherwise a greater
+/// result is a better choice, and kFreeEntryScore the best.
+inline constexpr uint32_t kFreeEntryScore = 3 * (kTickMask + 1);
+OVERLAY_POLICY_STEP constexpr uint32_t score_replacement(uint64_t word, uint32_t priority,
+                                                         Ticks now) {
+  const Ticks age = get_age(word, now);
+  const uint32_t old_priority = get_priority(get_phase(word, now), age);
+  if (old_priority == 0) {
+    return kFreeEntryScore;
+  }
+  return old_priority < priority || old_priority == 1 ? (3 - old_priority) * (kTickMask + 1) + age
+                                                      : 0;
+}
+
+/// Returns the entry of `key`, which may have expired, and sets `word` to its word. Null if there
+/// is none.
+OVERLAY_POLICY_STEP ConnectionEntry* search_entry(ConnectionTable& table, const ConnectionKey& key,
+                                                  uint64_t& word) {
+  const uint64_t hash = hash_key(key);
+  for (uint64_t step = 0; step < kSearchLength; ++step) {
+    ConnectionEntry& entry = get_entry(table, hash, step);
+    word = load_word(entry.word);
+    if (word >> ConnectionEntry::kKeyShift == key.fields &&
+        load_word(entry.addresses) == key.addresses && get_stored_phase(word) != Phase::kReserved) {
+      return &entry;
+    }
+    if (word == 0) {
+      break;
+    }
+  }
+  return nullptr;
+}
+
+/// Applies `transitions` to the entry of `key`, if there is one. Returns its earlier phase, or
+/// kUnchanged if there is none.
+OVERLAY_POLICY_STEP Phase update_entry(ConnectionTable& table, const ConnectionKey& key,
+                                       Transitions transitions, Ticks now) {
+  uint64_t word = 0;
+  ConnectionEntry* entry = search_entry(table, key, word);
+  if (entry == nullptr) {
+    return Phase::kUnchanged;
+  }
+  const Phase phase = get_phase(word, now);
+  const auto next_phase = static_cast<Phase>(transitions >> 4 * static_cast<uint32_t>(phase) & 0xf);
+  const uint64_t next_word = make_word(key.fields, next_phase, now);
+  if (next_phase != Phase::kUnchanged && next_word != word &&
+      !replace_word(entry->word, word, next_word)) [[unlikely]] {
+    // A concurrent packet that has only refreshed the time must not cancel this change of phase.
+    replace_word(entry->word, make_word(key.fields, phase, now), next_word);
+  }
+  return phase;
+}
+
+enum class InsertResult : uint8_t { kInserted, kFull, kContended };
+
+/// `key` must have no entry. Two concurrent calls can give it two, of which the second is not used.
+/// `score` is score_replacement(), which the BPF verifier must not follow in each iteration.
+template <typename Score>
+OVERLAY_POLICY_STEP InsertResult insert_entry(ConnectionTable& table, const ConnectionKey& key,
+                                              Phase phase, Ticks time, Ticks now, Score score) {
+  const uint64_t hash = hash_key(key);
+  const uint32_t priority = get_priority(phase, get_age(time, now));
+  uint64_t best = 0;
+  for (uint64_t step = 0; step < kSearchLength && best / kSearchLength < kFreeEntryScore; ++step) {
+    const uint64_t word = load_word(get_entry(table, hash, step).word);
+    const uint64_t candidate = uint64_t{score(word, priority, now)} * kSearchLength + step;
+    // The maximum, without a branch for the verifier to follow.
+    best += (candidate - best) & -((best - candidate) >> 63);
+  }
+  ConnectionEntry& entry = get_entry(table, hash, best % kSearchLength);
+  const uint64_t word = load_word(entry.word);
+  const uint64_t reserved_word = make_word(key.fields, Phase::kReserved, now);
+  if (best < kSearchLength) {
+    return InsertResult::kFull;
+  }
+  if (score(word, priority, now) != best / kSearchLength ||
+      !replace_word(entry.word, word, reserved_word)) {
+    return InsertResult::kContended;
+  }
+  store_word(entry.addresses, key.addresses);
+  replace_word(entry.word, reserved_word, make_word(key.fields, phase, time));
+  return InsertResult::kInserted;
+}
+
+/// Applies `transitions` to `key`, and returns its earlier phase. `insert` is insert_entry() for
+/// the key and the present time, and takes the phase.
+template <typename Insert>
+OVERLAY_POLICY_STEP Phase update_connection(ConnectionTable& table, const ConnectionKey& key,
+                                            Transitions transitions, Ticks now, Insert insert) {
+  constexpr int kMaxAttemptCount = 4;
+  if (const Phase phase = update_entry(table, key, transitions, now); phase != Phase::kUnchanged)
+      [[likely]] {
+    return phase;
+  }
+  const auto first_phase = static_cast<Phase>(transitions & 0xf);
+  if (first_phase == Phase::kUnchanged) {
+    return Phase::kAbsent;
+  }
+  InsertResult result = InsertResult::kContended;
+  for (int count = 0; count < kMaxAttemptCount && result == InsertResult::kContended; ++count) {
+    result = insert(first_phase);
+  }
+  if (result != InsertResult::kInserted && is_opened_by_vm(first_phase)) {
+    __sync_fetch_and_add(&table.refused_count, 1);
+  }
+  return Phase::kAbsent;
+}
+
+}  // namespace overlay::policy

@@ -1,0 +1,47 @@
+// Support for the headers of this directory that overlayd and the classifier both compile.
+#pragma once
+
+#include <cstdint>
+
+/// The kernel rejects the type information of a BPF function with a reference parameter.
+#define OVERLAY_POLICY_STEP [[gnu::always_inline]] inline
+
+#ifdef __bpf__
+#define OVERLAY_POLICY_UNROLL _Pragma("unroll")
+#else
+#define OVERLAY_POLICY_UNROLL _Pragma("GCC unroll 8")
+#endif
+
+namespace overlay::policy {
+
+/// Returns `value & mask`, in a form from which the BPF verifier can derive the bound.
+OVERLAY_POLICY_STEP uint64_t mask_index(uint64_t value, uint64_t mask) {
+#ifdef __bpf__
+  asm volatile("" : "+r"(value));
+#endif
+  return value & mask;
+}
+
+/// Reads a word that another thread, process or CPU can write.
+OVERLAY_POLICY_STEP uint64_t load_word(const uint64_t& word) {
+#ifdef __bpf__
+  return *static_cast<const volatile uint64_t*>(&word);
+#else
+  return __atomic_load_n(&word, __ATOMIC_ACQUIRE);
+#endif
+}
+
+OVERLAY_POLICY_STEP void store_word(uint64_t& word, uint64_t value) {
+#ifdef __bpf__
+  *static_cast<volatile uint64_t*>(&word) = value;
+#else
+  __atomic_store_n(&word, value, __ATOMIC_RELEASE);
+#endif
+}
+
+/// Returns false unless `word` was `expected`. It is a full barrier.
+OVERLAY_POLICY_STEP bool replace_word(uint64_t& word, uint64_t expected, uint64_t value) {
+  return __sync_val_compare_and_swap(&word, expected, value) == expected;
+}
+
+}  // namespace overlay::policy
