@@ -21,8 +21,12 @@ enum class Capability : uint8_t {
   kEcho = 9,
   /// Decodes the aliases of wire/address_alias.h.
   kAliases = 14,
+  /// Obeys Assignment.offers_port_offloads.
+  kPortOffloads = 16,
   /// Obeys Assignment.keeps_new_format and ReachabilityCommand.max_idle_peer_count.
   kNewFormatFallback = 17,
+  /// Obeys Rule.protocol, Network.stateful and Network.audit, and answers a RuleCommand.
+  kConnectionRules = 18,
   /// Takes the packets of a sender's classifier. Behind a virtual link, those can be aggregates or
   /// have unfinished checksums. Withheld while the host has the classifier of release 0.4.0.
   kOffloadedPackets = 19,
@@ -31,8 +35,6 @@ enum class Capability : uint8_t {
   kLossRepair = 22,
   /// Reports each path by a count and its last frame's headers, and reads such reports.
   kPathCounts = 23,
-  /// Obeys Rule.protocol, Network.stateful and Network.audit, and answers a RuleCommand.
-  kConnectionRules = 28,
 };
 
 using CapabilitySet = uint32_t;
@@ -56,6 +58,6 @@ inline constexpr CapabilitySet kLocalCapabilities =
     to_set(Capability::kExemptHosts) | to_set(Capability::kEcho) | to_set(Capability::kAliases) |
     to_set(Capability::kLossRepair) | to_set(Capability::kNewFormatFallback) |
     to_set(Capability::kPathCounts) | to_set(Capability::kOffloadedPackets) |
-    to_set(Capability::kConnectionRules);
+    to_set(Capability::kConnectionRules) | to_set(Capability::kPortOffloads);
 
 }  // namespace overlay::wire
