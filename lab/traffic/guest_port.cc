@@ -7,8 +7,10 @@
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <sched.h>
+#include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include "common/system_error.h"
 #include "lab/traffic/channel.h"
@@ -49,8 +51,12 @@ class VhostUserPort final : public GuestPort {
 class DescriptorPort : public GuestPort {
  public:
   DescriptorPort(FileDescriptor descriptor, const DevicePortConfig& config)
-      : descriptor_(std::move(descriptor)) {
-    watch_descriptor(config.epoll_descriptor, descriptor_.get(), config.receive_token);
+      : descriptor_(std::move(descriptor)), epoll_descriptor_(config.epoll_descriptor) {
+    watch_descriptor(epoll_descriptor_, descriptor_.get(), config.receive_token);
+  }
+  /// Closing does not end the registration while another process has the device open.
+  ~DescriptorPort() override {
+    ::epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor_.get(), nullptr);
   }
 
   uint8_t* reserve_frame() override { return transmit_buffer_.data(); }
@@ -87,6 +93,7 @@ class DescriptorPort : public GuestPort {
   static inline thread_local std::array<Buffer, kReceiveBatchSize> receive_buffers_;
 
   FileDescriptor descriptor_;
+  int epoll_descriptor_;
 };
 
 class PacketPort final : public DescriptorPort {
@@ -179,6 +186,16 @@ std::unique_ptr<GuestPort> open_tap_port(const DevicePortConfig& config) {
                       "set the queue length of " + config.device_name);
     return tap;
   });
+}
+
+std::unique_ptr<GuestPort> open_shared_tap_port(int process_id, const DevicePortConfig& config) {
+  const std::string operation = "take the standard input of process " + std::to_string(process_id);
+  const FileDescriptor process =
+      check_descriptor(static_cast<int>(::syscall(SYS_pidfd_open, process_id, 0)), operation);
+  return std::make_unique<DescriptorPort>(
+      check_descriptor(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), STDIN_FILENO, 0)),
+                       operation),
+      config);
 }
 
 std::unique_ptr<GuestPort> open_packet_port(const DevicePortConfig& config) {

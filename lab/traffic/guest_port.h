@@ -44,6 +44,8 @@ struct DevicePortConfig {
 
 /// Holds the TAP device's descriptor, as QEMU does.
 std::unique_ptr<GuestPort> open_tap_port(const DevicePortConfig& config);
+/// Shares the TAP descriptor that is the standard input of the process `process_id`.
+std::unique_ptr<GuestPort> open_shared_tap_port(int process_id, const DevicePortConfig& config);
 /// Uses a packet socket on a device whose other end the host's daemon holds.
 std::unique_ptr<GuestPort> open_packet_port(const DevicePortConfig& config);
 

@@ -74,7 +74,7 @@ GuestSet::GuestSet(const Plan& plan, const ReferenceClock& clock, Sender& sender
 
 void GuestSet::attach_guest(const Json& port) {
   reject_unknown_keys(port, "a port",
-                      {"vm", "host", "socket", "tap", "interface", "namespace", "state"});
+                      {"vm", "host", "socket", "tap", "process", "interface", "namespace", "state"});
   const uint32_t vm = plan_.vm_names.get_index(port.at("vm"));
   const uint32_t host = plan_.host_names.get_index(port.at("host"));
   Guest& guest = guests_[vm];
@@ -101,6 +101,7 @@ void GuestSet::attach_guest(const Json& port) {
     on_socket_ready(vm);
     return;
   }
+  on_frames_ready(vm);
   for (const std::string& frame : state.unsent_frames()) {
     guest.port->send({reinterpret_cast<const uint8_t*>(frame.data()), frame.size()});
   }
@@ -249,6 +250,10 @@ GuestSet::Guest& GuestSet::get_attached_guest(uint32_t vm) {
 std::unique_ptr<GuestPort> GuestSet::open_port(uint32_t vm, const Json& port,
                                                const records::GuestState& state) const {
   const uint64_t receive_token = make_token(EventSource::kGuestFrames, vm);
+  if (port.contains("process")) {
+    return open_shared_tap_port(
+        port["process"], {.epoll_descriptor = epoll_descriptor_, .receive_token = receive_token});
+  }
   if (!port.contains("socket")) {
     const bool is_tap = port.contains("tap");
     const DevicePortConfig config = {port.at("namespace").get<std::string>(),

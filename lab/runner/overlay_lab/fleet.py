@@ -53,6 +53,8 @@ class Fleet:
         self._add_vms(vms)
         self._assign_addresses(vms)
         self.interfaces = {name: f"vm{index}" for index, name in enumerate(self.vms)}
+        # The validation of the timeline adds the VMs that a step can move.
+        self.movable_vms: set[str] = set()
 
     def parse_selector(self, text: str, path: KeyPath, allow_control: bool = False) -> Selector:
         try:
@@ -95,7 +97,7 @@ class Fleet:
             self.networks[network.name] = network
             for host_name in placement:
                 vm = Vm(f"vm{len(self.vms)}", network.name, host_name,
-                        tags=_draw_tags(table.max_tags, generator))
+                        tags=draw_tags(table.max_tags, generator))
                 self.vms[vm.name] = vm
 
     def _add_networks(self, networks: list[Network]) -> None:
@@ -159,7 +161,7 @@ def _draw_sizes(network_count: int, vm_count: int, generator: random.Random) -> 
     return sizes
 
 
-def _draw_tags(max_count: int, generator: random.Random) -> list[int]:
+def draw_tags(max_count: int, generator: random.Random) -> list[int]:
     """The first tag comes from the small set that generated rules match."""
     count = min(max_count, generator.choice(
         [0, 0, 1, 1, 2, 3, generator.randint(0, max_count), max_count]))

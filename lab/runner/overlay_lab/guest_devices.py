@@ -1,17 +1,21 @@
 """Kernel devices of VMs: TAP ports, guest namespaces, and the bridges of unmanaged hosts."""
 
 import asyncio
+import collections
 import json
 
-from . import sandbox
+from . import kernel_state, sandbox
 from .environment import Environment, gather_all
 from .errors import LabError
+from .hypervisors import Hypervisors
 from .inventory import Inventory
 from .processes import check_command, run_ip_commands
 from .schema import Vm
 
 VXLAN_OVERHEAD_BYTES = 50
 PORT_MTU = 9202
+# Large enough that a generator which waits for a CPU loses nothing.
+TAP_QUEUE_LENGTH = 32767
 BRIDGE_TIMEOUT_S = 30
 POLL_INTERVAL_S = 0.1
 
@@ -21,41 +25,86 @@ def get_guest_namespace(vm_name: str) -> str:
 
 
 class GuestDevices:
-    def __init__(self, environment: Environment, inventory: Inventory) -> None:
+    def __init__(self, environment: Environment, inventory: Inventory,
+                 hypervisors: Hypervisors) -> None:
         self._environment = environment
         self._inventory = inventory
+        self._hypervisors = hypervisors
         self._bridges: set[tuple[str, int]] = set()
+        # For each host, its guests' devices and their VMs.
+        self._ports: dict[str, dict[str, Vm]] = collections.defaultdict(dict)
+        self._host_locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
 
     async def create_devices(self, vms: list[Vm]) -> None:
         """Creates what the VMs on this machine need before a guest can attach."""
-        commands: dict[str, list[str]] = {}
-        vms = [vm for vm in vms if self._inventory.get_port_type(vm) != "vhost-user"
-               and self._environment.select_local([vm.host])]
+        vms_by_host: dict[str, list[Vm]] = collections.defaultdict(list)
         for vm in vms:
-            if vm.guest == "namespace":
-                sandbox.create_namespace(get_guest_namespace(vm.name))
-            commands.setdefault(vm.host, []).extend(self._list_port_commands(vm))
-        await gather_all((run_ip_commands(*item) for item in commands.items()), limit=16)
+            if (self._inventory.get_port_type(vm) != "vhost-user"
+                    and self._environment.select_local([vm.host])):
+                vms_by_host[vm.host].append(vm)
+        await gather_all((self._create_ports(*item) for item in vms_by_host.items()), limit=16)
+
+    async def _create_ports(self, host_name: str, vms: list[Vm]) -> None:
+        async with self._host_locks[host_name]:
+            commands = []
+            for vm in vms:
+                interface = self._inventory.interfaces[vm.name]
+                self._ports[host_name][interface] = vm
+                commands += self._create_device(vm, interface)
+                commands += self._list_attach_commands(host_name, vm, interface)
+            await run_ip_commands(host_name, commands)
         await gather_all(self._configure_guest(vm) for vm in vms if vm.guest == "namespace")
 
-    def _list_port_commands(self, vm: Vm) -> list[str]:
-        interface = self._environment.fleet.interfaces[vm.name]
+    def _create_device(self, vm: Vm, interface: str) -> list[str]:
+        """Returns the commands that remain to be run for it."""
+        is_bridged = self._inventory.get_port_type(vm) == "adopted"
+        if is_bridged and vm.name in self._environment.fleet.movable_vms:
+            self._hypervisors.start_process(vm.name, vm.host, interface)
+            return [f"link set {interface} txqueuelen {TAP_QUEUE_LENGTH}"]
+        if vm.guest != "namespace":
+            return [f"tuntap add {interface} mode tap"]
+        sandbox.create_namespace(get_guest_namespace(vm.name))
         guest_device = f"name eth0 netns {get_guest_namespace(vm.name)} address {vm.mac}"
-        is_unmanaged = self._inventory.get_port_type(vm) == "adopted"
-        if is_unmanaged and vm.guest == "namespace":
-            commands = [f"link add {interface} type veth peer {guest_device}"]
-        else:
-            commands = [f"tuntap add {interface} mode tap"]
-        commands.append(f"link set {interface} mtu {PORT_MTU} up")
-        if is_unmanaged:
-            vni = self._inventory.networks[vm.network].vni
-            # The address is the one that libvirt gives a port.
-            commands += [*self._list_bridge_commands(vm.host, vni),
-                         f"link set {interface} address fe{vm.mac[2:]} master br{vni}"]
-        elif vm.guest == "namespace":
-            # The TAP device stays in the host's namespace, where a restarted overlayd looks for it.
-            commands.append(f"link add link {interface} {guest_device} type macvlan mode private")
-        return commands
+        if is_bridged:
+            return [f"link add {interface} type veth peer {guest_device}"]
+        # The TAP device stays in the host's namespace, where a restarted overlayd looks for it.
+        return [f"tuntap add {interface} mode tap", f"link set {interface} mtu {PORT_MTU}",
+                f"link add link {interface} {guest_device} type macvlan mode private"]
+
+    def _list_attach_commands(self, host_name: str, vm: Vm, interface: str) -> list[str]:
+        if self._inventory.hosts[host_name].build != "stock":
+            return [f"link set {interface} mtu {PORT_MTU} up"]
+        vni = self._inventory.networks[vm.network].vni
+        # The address is the one that libvirt gives a port.
+        return [*self._list_bridge_commands(host_name, vni),
+                f"link set {interface} mtu {PORT_MTU} address fe{vm.mac[2:]} master br{vni}",
+                f"link set {interface} up"]
+
+    async def delete_port(self, host_name: str, interface: str) -> None:
+        """Does what the end of a hypervisor does to a port on a bridge of this machine."""
+        if self._inventory.hosts[host_name].build != "stock":
+            return
+        async with self._host_locks[host_name]:
+            vm = self._ports[host_name].get(interface)
+            if vm is None or vm.guest != "generator":
+                return
+            del self._ports[host_name][interface]
+            if self._hypervisors.find_process(vm.name, host_name):
+                await self._hypervisors.stop_process(vm.name, host_name)
+            else:
+                await run_ip_commands(host_name, [f"link delete {interface}"])
+
+    async def reset_kernel(self, host_name: str) -> None:
+        """Leaves the host as its cloud sets it up after a boot: with new bridges and VXLAN devices,
+        and without a process, program, filter or device of Overlay."""
+        async with self._host_locks[host_name]:
+            ports = self._ports[host_name]
+            await kernel_state.kill_processes(host_name, self._hypervisors.list_process_ids())
+            await kernel_state.reset_network(host_name, list(ports))
+            self._bridges = {bridge for bridge in self._bridges if bridge[0] != host_name}
+            await run_ip_commands(host_name, [
+                command for interface, vm in ports.items()
+                for command in self._list_attach_commands(host_name, vm, interface)])
 
     def _list_bridge_commands(self, host_name: str, vni: int) -> list[str]:
         if (host_name, vni) in self._bridges:
@@ -67,21 +116,26 @@ class GuestDevices:
                 f"link add vxlan{vni} mtu {mtu} master br{vni} up type vxlan id {vni} "
                 f"dstport 4789 local {address} nolearning"]
 
-    async def wait_until_forwarding(self) -> None:
+    async def wait_until_forwarding(self, vms: list[Vm]) -> None:
         """A bridge port forwards up to a second after its guest has opened the TAP device."""
+        interfaces: dict[str, set[str]] = collections.defaultdict(set)
+        for vm in vms:
+            if (vm.guest != "external" and self._inventory.get_port_type(vm) == "adopted"
+                    and self._environment.select_local([vm.host])):
+                interfaces[vm.host].add(self._inventory.interfaces[vm.name])
+
         async def wait_for_host(host_name: str) -> None:
-            interfaces = {self._environment.fleet.interfaces[vm.name]
-                          for vm in self._inventory.list_vms([host_name]) if vm.guest != "external"}
             for _ in range(int(BRIDGE_TIMEOUT_S / POLL_INTERVAL_S)):
-                ports = json.loads(await check_command(["bridge", "-json", "link"], host_name))
+                async with self._host_locks[host_name]:
+                    ports = json.loads(await check_command(["bridge", "-json", "link"], host_name))
                 if all(port["state"] == "forwarding" for port in ports
-                       if port["ifname"] in interfaces):
+                       if port["ifname"] in interfaces[host_name]):
                     return
                 await asyncio.sleep(POLL_INTERVAL_S)
             raise LabError(f"a bridge port on {host_name} is not forwarding after "
                            f"{BRIDGE_TIMEOUT_S} s")
 
-        await gather_all(map(wait_for_host, {host_name for host_name, _ in self._bridges}), 16)
+        await gather_all(map(wait_for_host, interfaces), 16)
 
     @staticmethod
     async def _configure_guest(vm: Vm) -> None:

@@ -44,6 +44,9 @@ class HostNode(Node):
         self.is_unmanaged = host.build == "stock"
         self.build = "overlayd" if self.is_unmanaged else host.build
         self.agent: Process | None = None
+        self.boot_count = 0
+        self.has_booted = asyncio.Event()
+        self.has_booted.set()
         self._is_changing_owner = False
         self._is_recorded_down = not self.is_unmanaged
         self._clock_offset_s = 0.0

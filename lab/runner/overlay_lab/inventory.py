@@ -1,5 +1,6 @@
 """The inventory that the operator intends at each moment of the run."""
 
+import collections
 import copy
 from collections.abc import Iterable
 
@@ -19,6 +20,8 @@ class Inventory:
         self.vms = {name: copy.copy(vm) for name, vm in fleet.vms.items()}
         self.unmanaged_hosts = {name for name, host in self.hosts.items() if host.build == "stock"}
         self.exempt_hosts: set[str] = set()
+        self.interfaces = dict(fleet.interfaces)
+        self._move_counts: collections.Counter[str] = collections.Counter()
 
     def list_vms(self, host_names: Iterable[str]) -> list[Vm]:
         names = set(host_names)
@@ -26,6 +29,21 @@ class Inventory:
 
     def get_port_type(self, vm: Vm) -> str:
         return "adopted" if self.hosts[vm.host].build == "stock" else vm.port
+
+    def list_add_arguments(self, vm: Vm) -> list[str]:
+        """Returns the arguments with which overlayctl adds `vm`."""
+        port_type = self.get_port_type(vm)
+        return ["vm", "add", vm.name, "--network", vm.network, "--host", vm.host, "--mac", vm.mac,
+                "--ip", vm.ip, "--mtu", str(vm.mtu), "--port", port_type,
+                *(["--interface", self.interfaces[vm.name]] if port_type != "vhost-user" else []),
+                *(["--tags", ",".join(map(str, vm.tags))] if vm.tags else [])]
+
+    def rename_interface(self, vm: Vm) -> str:
+        """Returns a new name, since overlayd can keep a moved VM's old device for a while."""
+        self._move_counts[vm.name] += 1
+        name = f"{self._fleet.interfaces[vm.name]}m{self._move_counts[vm.name]}"
+        self.interfaces[vm.name] = name
+        return name
 
     def format_file(self) -> str:
         tables = ["version = 1\n\n"]
@@ -61,7 +79,7 @@ class Inventory:
 
     def _format_vm(self, vm: Vm) -> str:
         port_type = self.get_port_type(vm)
-        interface = None if port_type == "vhost-user" else self._fleet.interfaces[vm.name]
+        interface = None if port_type == "vhost-user" else self.interfaces[vm.name]
         return format_table({"name": vm.name, "network": vm.network, "host": vm.host,
                              "mac": vm.mac, "ip": vm.ip, "tags": vm.tags or None, "mtu": vm.mtu,
                              "port": port_type, "interface": interface}, "[[vm]]")

@@ -15,6 +15,7 @@ from .errors import LabError
 from .fabric import Fabric
 from .guest_devices import GuestDevices
 from .hosts import HostNode
+from .hypervisors import Hypervisors
 from .inventory import Inventory
 from .measures import CpuMeter, Measures, read_private_memory_mb
 from .nodes import Node
@@ -38,8 +39,9 @@ class Lab:
         self.control_plane = ControlPlane(environment, self.inventory)
         self.sampler = StageSampler(environment, self.control_plane)
         self.fabric = Fabric(environment)
-        self.traffic = Traffic(environment, self.inventory)
-        self.guest_devices = GuestDevices(environment, self.inventory)
+        self.hypervisors = Hypervisors(environment.supervisor)
+        self.traffic = Traffic(environment, self.inventory, self.hypervisors)
+        self.guest_devices = GuestDevices(environment, self.inventory, self.hypervisors)
         self.measures = Measures()
         self.phases = PhaseRecorder(environment)
         self.hosts: dict[str, HostNode] = {}
@@ -75,7 +77,7 @@ class Lab:
         environment.print_progress(f"hosts ready after {self.measures.cold_start_s:.1f} s")
         await self.traffic.attach_vms(self.inventory.list_vms(present_hosts))
         await self.traffic.wait_until_connected(len(present_hosts))
-        await self.guest_devices.wait_until_forwarding()
+        await self.guest_devices.wait_until_forwarding(self.inventory.list_vms(present_hosts))
         await machines.exchange("guests-connected")
         environment.print_progress("guests connected")
 
@@ -101,6 +103,23 @@ class Lab:
             if host.is_unmanaged:
                 host.record_live()
         await self.traffic.watch_events([host.name for host in hosts])
+
+    async def reset_kernel(self, host: HostNode) -> None:
+        """overlayd must have ended."""
+        host.boot_count += 1
+        host.has_booted.clear()
+        if host.agent is not None:
+            await host.agent.stop()
+        await self.guest_devices.reset_kernel(host.name)
+
+    async def boot_host(self, host: HostNode) -> None:
+        """An unmanaged host is live once it has its forwarding entries."""
+        if host.is_unmanaged:
+            await (self._run_sync([host]) if host.agent is None else host.start_agent())
+            await host.start()
+        else:
+            await gather_all([host.start(), *([] if host.agent is None else [host.start_agent()])])
+        host.has_booted.set()
 
     async def synchronize_unmanaged_hosts(self) -> None:
         """Returns once this machine's unmanaged hosts have the inventory's forwarding entries."""

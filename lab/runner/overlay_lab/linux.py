@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import struct
 from pathlib import Path
 
 CLONE_NEWNS = 0x00020000
@@ -11,6 +12,11 @@ MS_BIND = 0x1000
 MS_REC = 0x4000
 MS_PRIVATE = 0x40000
 PR_SET_PDEATHSIG = 1
+SYS_BPF = 321
+BPF_PROG_DETACH = 9
+BPF_TCX_INGRESS = 46
+BPF_TCX_EGRESS = 47
+BPF_F_BEFORE = 8
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -46,3 +52,9 @@ def set_parent_death_signal(signal_number: int) -> None:
 
 def signal_thread(process_id: int, thread_id: int, signal_number: int) -> None:
     _check_result(_libc.tgkill(process_id, thread_id, signal_number), f"tgkill({thread_id})")
+
+
+def detach_first_program(interface_index: int, attach_type: int) -> None:
+    attributes = struct.pack("IIII", interface_index, 0, attach_type, BPF_F_BEFORE)
+    _check_result(_libc.syscall(SYS_BPF, BPF_PROG_DETACH, attributes, len(attributes)),
+                  f"detach a program from interface {interface_index}")

@@ -57,3 +57,4 @@ class Measures:
     active_peers: list[float] = field(default_factory=list)
     other_cpu_percent: dict[str, float] = field(default_factory=dict)
     operator_commands: list[JsonObject] = field(default_factory=list)
+    churn: JsonObject | None = None

@@ -219,11 +219,18 @@ class Supervisor:
         loop.add_reader(read_end, read_output)
         return process
 
+    def start_descriptor_holder(self, name: str, namespace: str, descriptor: int) -> Process:
+        """Starts a process that only keeps `descriptor` open, as its standard input."""
+        return self._start_logged_process(name, ["sleep", "infinity"], namespace, {}, None,
+                                          descriptor)
+
     def _start_logged_process(self, name: str, arguments: Arguments, namespace: str | None,
-                              environment: Mapping[str, str], stdout: int | None) -> Process:
+                              environment: Mapping[str, str], stdout: int | None,
+                              stdin: int = subprocess.DEVNULL) -> Process:
         log_path = self.log_directory / f"{name}.log"
         with log_path.open("ab") as log:
-            child = _spawn(arguments, namespace, environment, stdout or log.fileno(), log.fileno())
+            child = _spawn(arguments, namespace, environment, stdout or log.fileno(), log.fileno(),
+                           stdin)
         process = Process(name, child, log_path)
         self.processes.append(process)
 

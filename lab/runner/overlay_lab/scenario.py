@@ -44,7 +44,7 @@ class Scenario:
 
 def load_scenario(path: Path, seed: int, overrides: dict[str, Any] | None = None,
                   scale: float = 1.0) -> Scenario:
-    """`overrides` replace values by dotted key. `scale` multiplies the fleet and its rate."""
+    """`overrides` replace values by dotted key. `scale` multiplies the fleet and its rates."""
     document = Document(path)
     overrides = overrides or {}
     try:
@@ -78,6 +78,10 @@ def _convert_overridden_table(root: dict[str, Any], overrides: dict[str, Any],
                       ("background", "fps")):
         if root.get(name, {}).get(key):
             root[name][key] = max(1, round(root[name][key] * scale))
+    for step in root.get("timeline", []):
+        for key in ("changes_per_s", "moves_per_s"):
+            if key in step:
+                step[key] *= scale
     for dotted_key, value in overrides.items():
         *parents, key = dotted_key.split(".")
         table = root

@@ -122,5 +122,5 @@ def _describe_lab(lab: Lab) -> JsonObject:
                           "vni": lab.inventory.networks[vm.network].vni, "guest": vm.guest,
                           **({"socket": str(lab.hosts[vm.host].files.get_port_socket(vm.name))}
                              if lab.inventory.get_port_type(vm) == "vhost-user"
-                             else {"interface": fleet.interfaces[vm.name]})}
+                             else {"interface": lab.inventory.interfaces[vm.name]})}
                 for vm in lab.inventory.list_vms(fleet.hosts)}}

@@ -11,6 +11,7 @@ from . import sandbox
 from .environment import Environment, gather_all, to_json_object
 from .errors import LabError
 from .host_files import HostFiles
+from .hypervisors import Hypervisors
 from .inventory import Inventory
 from .json_socket import JsonObject, JsonSocket
 from .processes import Process
@@ -26,9 +27,11 @@ STATUS_KEYS = ("attached", "connected", "event_streams_connected", "frames_sent"
 class Traffic:
     """Drives the VMs whose guest is "generator", and ignores the others."""
 
-    def __init__(self, environment: Environment, inventory: Inventory) -> None:
+    def __init__(self, environment: Environment, inventory: Inventory,
+                 hypervisors: Hypervisors) -> None:
         self._environment = environment
         self._inventory = inventory
+        self._hypervisors = hypervisors
         self._directory = environment.output_directory / "traffic"
         self.plan_path = self._directory / "plan.json"
         self.processes: list[Process] = []
@@ -106,8 +109,10 @@ class Traffic:
         port_type = self._inventory.get_port_type(vm)
         if port_type == "vhost-user":
             return port | {"socket": str(HostFiles(vm.host).get_port_socket(vm.name))}
+        if process := self._hypervisors.find_process(vm.name, vm.host):
+            return port | {"process": process.pid}
         device_key = "tap" if port_type == "adopted" else "interface"
-        return port | {device_key: self._environment.fleet.interfaces[vm.name],
+        return port | {device_key: self._inventory.interfaces[vm.name],
                        "namespace": str(sandbox.get_namespace_path(vm.host))}
 
     async def detach_vm(self, vm: Vm) -> Any:

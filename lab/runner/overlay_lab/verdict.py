@@ -112,6 +112,7 @@ def _describe_run(lab: Lab, scenario: Scenario, results: list[JsonObject]) -> Js
     measures["control_packet_percent"] = (round(100 * control_count / tenant_count, 2)
                                           if tenant_count else None)
     measures["operator_commands"] = lab.measures.operator_commands
+    measures["churn"] = lab.measures.churn
     measures["phases"] = summarize_phases([result["phases"] for result in results])
     return {
         "scenario": scenario.name, "seed": lab.environment.options.seed,

@@ -59,7 +59,12 @@ class Adoption(HostStep):
             options.append(f"--path-delay-spread-us={self.path_delay_spread_us}")
         deadline_s = time.monotonic() + self.retry_s
         while True:
+            await host.has_booted.wait()
+            boot_count = host.boot_count
             result = await context.lab.run_overlay_adopt(host, command, *options)
+            if host.boot_count != boot_count and result.exit_code != 0:
+                context.print_progress(f"repeat {command} on {host.name} after its reboot")
+                continue
             if result.exit_code not in RETRIED_EXIT_CODES or time.monotonic() >= deadline_s:
                 result.require_success()
                 return

@@ -9,7 +9,7 @@ from ..hosts import HostNode
 from ..json_socket import JsonObject
 from ..nodes import Node
 from ..schema import Build, Count, Release
-from ..toml_reader import Range
+from ..toml_reader import InvalidValue, Range
 from .step import Context, Fault, Revert, Step, Validation, describe_names, register_action
 
 
@@ -19,10 +19,11 @@ async def _open_control_records(context: Context, names: list[str]) -> list[Json
     return [await context.open_record("controller_fault")]
 
 
-@register_action("kill", "stop", "power_loss")
+@register_action("kill", "stop", "power_loss", "reboot")
 @dataclass(kw_only=True)
 class Outage(Fault):
-    """Ends processes. When the fault ends they start again, as `build` of `release`."""
+    """Ends processes. When the fault ends they start again, as `build` of `release`. A reboot is a
+    power loss that also resets the kernel of a host with bridges."""
 
     hosts: str
     build: Build | None = None
@@ -33,10 +34,18 @@ class Outage(Fault):
     def validate(self, validation: Validation) -> None:
         super().validate(validation)
         validation.uses_previous_release |= self.release == "previous"
-        is_host_only = bool(self.build or self.refused_build) or self.disk != "intact"
+        is_host_only = (bool(self.build or self.refused_build) or self.disk != "intact"
+                        or self.action == "reboot")
         names = validation.check_selector(self.hosts, "hosts", allow_control=not is_host_only)
-        if self.action == "power_loss" or self.disk != "intact":
+        if self.action == "reboot":
+            for name in names:
+                if validation.fleet.hosts[name].build != "stock":
+                    raise InvalidValue(("hosts",), f"{name} has no bridges; use power_loss")
+        if self._get_cause() == "power_loss" or self.disk != "intact":
             validation.own_disk_hosts.update(names)
+
+    def _get_cause(self) -> str:
+        return "power_loss" if self.action == "reboot" else self.action
 
     async def inject(self, context: Context) -> Revert:
         names = context.resolve_names(self.hosts)
@@ -44,19 +53,22 @@ class Outage(Fault):
         records = await _open_control_records(context, names)
         rule_id = context.create_key()
         context.print_progress(f"{self.action.replace('_', ' ')}: {describe_names(names)}")
-        if self.action == "power_loss":
+        cause = self._get_cause()
+        if cause == "power_loss":
             # A machine without power sends no ICMP error and no TCP reset.
             for node in nodes:
-                node.pause(self.action)
+                node.pause(cause)
             await context.synchronize()
             await context.lab.fabric.set_rule(
                 rule_id, {"sources": names, "both_directions": True}, {"drop": True})
-        await gather_all(node.stop(self.action) for node in nodes)
+        await gather_all(node.stop(cause) for node in nodes)
+        if self.action == "reboot":
+            await gather_all(map(context.lab.reset_kernel, context.lab.get_local_hosts(names)))
         await gather_all(host.record_saved_stage() for host in context.lab.get_local_hosts(names))
         await context.synchronize()
 
         async def restart_nodes() -> None:
-            if self.action == "power_loss":
+            if cause == "power_loss":
                 await context.lab.fabric.remove_rule(rule_id)
                 await context.synchronize()
             details = "".join([f" as {self.build}" if self.build else "",
@@ -83,6 +95,9 @@ class Outage(Fault):
             if self.refused_build:
                 await node.require_refusal(self.refused_build, node.release, is_handover=False)
             node.build = self.build or node.build
+            if self.action == "reboot":
+                await context.lab.boot_host(node)
+                return
         await node.start()
 
 

@@ -1,18 +1,15 @@
 """Changes of the inventory, and of what guests do."""
 
 import asyncio
-import itertools
-from collections.abc import Awaitable
 from dataclasses import dataclass
-from typing import Annotated, Any
+from typing import Any
 
 from ..environment import gather_all
 from ..errors import LabError
 from ..fleet import get_entry
 from ..host_files import HostFiles
 from ..json_socket import JsonObject
-from ..schema import Count, Tag, Vm, check_tags
-from ..toml_reader import InvalidValue, Range
+from ..schema import Tag, Vm, check_tags
 from .step import Context, Fault, Revert, Step, Validation, describe_names, register_action
 
 WAIT_OPTIONS = ("--wait", "--skip-absent", "--accept-mtu-reduction")
@@ -21,7 +18,7 @@ PORT_POLL_COUNT = 1000
 PORT_POLL_INTERVAL_S = 0.002
 
 
-async def _change_inventory(context: Context, *arguments: str) -> None:
+async def change_inventory(context: Context, *arguments: str) -> None:
     """Runs one overlayctl change or, without arguments, applies the lab's whole inventory."""
     control_plane = context.lab.control_plane
     await context.run_on_leader(
@@ -37,7 +34,7 @@ async def _open_vm_records(context: Context, record_type: str, vms: list[Vm],
             for vm in vms if vm.guest == "generator"]
 
 
-async def _start_guest(context: Context, vm: Vm) -> None:
+async def start_guest(context: Context, vm: Vm) -> None:
     """A guest starts once its own host has the port, whether or not its peers know of it."""
     if context.lab.inventory.get_port_type(vm) == "vhost-user":
         socket_path = HostFiles(vm.host).get_port_socket(vm.name)
@@ -48,39 +45,28 @@ async def _start_guest(context: Context, vm: Vm) -> None:
     await context.lab.traffic.attach_vms([vm])
 
 
+async def stop_guest(context: Context, vm: Vm) -> None:
+    await context.lab.traffic.detach_vm(vm)
+    await context.lab.guest_devices.delete_port(vm.host, context.lab.inventory.interfaces[vm.name])
+
+
 async def _add_vms(context: Context, vms: list[Vm], *arguments: str) -> None:
     records = await _open_vm_records(context, "vm_added", vms)
     for vm in vms:
         vm.present = True
     await context.lab.guest_devices.create_devices(vms)
-    await gather_all([_change_inventory(context, *arguments), *(
-        _start_guest(context, vm) for vm in vms if context.environment.select_local([vm.host]))])
+    await gather_all([change_inventory(context, *arguments), *(
+        start_guest(context, vm) for vm in vms if context.environment.select_local([vm.host]))])
     await context.close_records(*records)
 
 
 async def _remove_vms(context: Context, vms: list[Vm], *arguments: str) -> None:
     records = await _open_vm_records(context, "vm_removed", vms)
-    await gather_all(context.lab.traffic.detach_vm(vm) for vm in vms)
+    await gather_all(stop_guest(context, vm) for vm in vms)
     for vm in vms:
         vm.present = False
-    await _change_inventory(context, *arguments)
+    await change_inventory(context, *arguments)
     await context.close_records(*records)
-
-
-def _can_move(vm: Vm) -> bool:
-    return vm.guest == "generator" and vm.port == "vhost-user"
-
-
-async def _move_vm(context: Context, vm: Vm, host_name: str, downtime_ms: float) -> None:
-    record = await context.open_record("vm_moved", vm=vm.name, host=host_name)
-    await _change_inventory(context, "vm", "move", vm.name, host_name)
-    downtime = await context.open_record("guest_stopped", vm=vm.name)
-    states = await context.exchange(await context.lab.traffic.detach_vm(vm))
-    state = states[context.environment.get_machine_index(vm.host)]
-    vm.host = host_name
-    await asyncio.sleep(downtime_ms / 1000)
-    await context.lab.traffic.attach_vms([vm], state)
-    await context.close_records(record, downtime)
 
 
 @dataclass(kw_only=True)
@@ -104,13 +90,7 @@ class AddVm(VmStep):
     async def run(self, context: Context) -> None:
         vm = self.get_vm(context, is_present=False)
         context.print_progress(f"add {vm.name} on {vm.host}")
-        port_type = context.lab.inventory.get_port_type(vm)
-        interface = context.environment.fleet.interfaces[vm.name]
-        await _add_vms(context, [vm], "vm", "add", vm.name, "--network", vm.network,
-                       "--host", vm.host, "--mac", vm.mac, "--ip", vm.ip, "--mtu", str(vm.mtu),
-                       "--port", port_type,
-                       *(["--interface", interface] if port_type != "vhost-user" else []),
-                       *(["--tags", ",".join(map(str, vm.tags))] if vm.tags else []))
+        await _add_vms(context, [vm], *context.lab.inventory.list_add_arguments(vm))
 
 
 @register_action("remove_vm")
@@ -134,78 +114,8 @@ class SetTags(VmStep):
         context.print_progress(f"give {vm.name} {len(self.tags)} tags")
         records = await _open_vm_records(context, "tags_changed", [vm], tags=self.tags)
         vm.tags = self.tags
-        await _change_inventory(context, "vm", "set-tags", vm.name, *map(str, self.tags))
+        await change_inventory(context, "vm", "set-tags", vm.name, *map(str, self.tags))
         await context.close_records(*records)
-
-
-@register_action("move_vm")
-@dataclass(kw_only=True)
-class MoveVm(VmStep):
-    """A live migration. A draw of the VM's current host does nothing."""
-
-    to: str
-    downtime_ms: Annotated[float, Range(0, 60_000)] = 0.0
-
-    def validate(self, validation: Validation) -> None:
-        super().validate(validation)
-        fleet = validation.fleet
-        vm, selector = fleet.vms[self.vm], fleet.parse_selector(self.to, ("to",))
-        if (selector.sample_size or len(selector.candidates)) != 1:
-            raise InvalidValue(("to",), "expected one host")
-        has_unmanaged_host = any(fleet.hosts[name].build == "stock"
-                                 for name in [vm.host, *selector.candidates])
-        if not _can_move(vm) or has_unmanaged_host:
-            raise InvalidValue(("vm",), "only a generator's VM on a vhost-user port can move, and "
-                                        "not from or to an unmanaged host")
-
-    async def run(self, context: Context) -> None:
-        vm, (host_name,) = self.get_vm(context), context.resolve_names(self.to)
-        if host_name == vm.host:
-            return
-        context.print_progress(f"move {vm.name} from {vm.host} to {host_name}")
-        await _move_vm(context, vm, host_name, self.downtime_ms)
-
-
-@register_action("evacuate")
-@dataclass(kw_only=True)
-class Evacuate(Step):
-    """Moves the VMs of `hosts` to those of `to` in turn, `parallel` at a time from each host."""
-
-    hosts: str
-    to: str
-    parallel: Count = 4
-    downtime_ms: Annotated[float, Range(0, 60_000)] = 0.0
-
-    def validate(self, validation: Validation) -> None:
-        fleet = validation.fleet
-        sources = set(validation.check_selector(self.hosts, "hosts"))
-        destinations = set(validation.check_selector(self.to, "to"))
-        if sources & destinations:
-            raise InvalidValue(("to",), f"{min(sources & destinations)} is also in hosts")
-        for name in sources | destinations:
-            if fleet.hosts[name].build == "stock":
-                raise InvalidValue(("hosts" if name in sources else "to",),
-                                   f"{name} is an unmanaged host")
-        for vm in fleet.vms.values():
-            if vm.host in sources and not _can_move(vm):
-                raise InvalidValue(("hosts",), f"{vm.name} on {vm.host} is not a generator's VM "
-                                               "on a vhost-user port, and cannot move")
-
-    async def run(self, context: Context) -> None:
-        names = context.resolve_names(self.hosts)
-        destinations = itertools.cycle(context.resolve_names(self.to))
-
-        def move_vms(host_name: str) -> Awaitable[object]:
-            # Every machine must create the same contexts in the same order.
-            return gather_all([_move_vm(context.create_child(), vm, next(destinations),
-                                        self.downtime_ms)
-                               for vm in context.lab.inventory.list_vms([host_name])],
-                              self.parallel)
-
-        vm_count = len(context.lab.inventory.list_vms(names))
-        context.print_progress(f"evacuate {vm_count} VMs from {describe_names(names)}")
-        await gather_all([move_vms(name) for name in names])
-        context.print_progress(f"evacuated {describe_names(names)}")
 
 
 @register_action("stall_guest")
