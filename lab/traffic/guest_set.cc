@@ -73,8 +73,9 @@ GuestSet::GuestSet(const Plan& plan, const ReferenceClock& clock, Sender& sender
 }
 
 void GuestSet::attach_guest(const Json& port) {
-  reject_unknown_keys(port, "a port",
-                      {"vm", "host", "socket", "tap", "process", "interface", "namespace", "state"});
+  reject_unknown_keys(
+      port, "a port",
+      {"vm", "host", "socket", "tap", "process", "interface", "namespace", "state"});
   const uint32_t vm = plan_.vm_names.get_index(port.at("vm"));
   const uint32_t host = plan_.host_names.get_index(port.at("host"));
   Guest& guest = guests_[vm];

@@ -52,6 +52,8 @@ def test_every_action_is_documented():
     ('[[timeline]]\naction = "delay"\nextra_ms = 1\npaths = [1]\n', 8, "indexes from 0 to 0"),
     ('[[timeline]]\naction = "black_hole"\npaths = [0]\n', 7, "some but not all paths"),
     ('[[timeline]]\naction = "evacuate"\nhosts = "h1"\nto = "all"\n', 8, "h1 is also in hosts"),
+    ('[[timeline]]\naction = "reboot"\nhosts = "h1"\n', 7, "h1 has no bridges"),
+    ('[[timeline]]\naction = "churn"\nname = "a"\nbackground = false\n', 8, "must be true"),
     ('[[timeline]]\naction = "adopt"\nhosts = "h1"\n', 7, "does not start as an unmanaged host"),
     ('[[timeline]]\naction = "sequence"\nsteps = [\n  { action = "wait" },\n'
      '  { action = "add_vm", vm = "x" },\n]\n', 9, "'x' is not defined"),
