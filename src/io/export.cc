@@ -8,7 +8,7 @@
 namespace overlay::io {
 namespace {
 
-constexpr uint32_t kMaxStateVersion = 2;
+constexpr uint32_t kMaxStateVersion = 3;
 
 }  // namespace
 

@@ -3,8 +3,8 @@
 #include <span>
 #include <vector>
 
-#include "io/copy.h"
 #include "io/device.h"
+#include "io/frame_writer.h"
 #include "wire/inner_frame.h"
 
 namespace overlay::io {
@@ -46,31 +46,9 @@ class Link {
   virtual bool retry_transmission() { return true; }
 
   /// Copies a prefix of `frames` to the link, and returns its length.
-  size_t send_frames(std::span<const wire::Bytes> frames);
-
-  /// Calls `write_frame(index, buffer)` for a prefix of at most datapath::kBatchSize frames, sends
-  /// them and returns their count. `get_source(index)` returns the bulk of what it will copy.
+  size_t send_frames(std::span<const wire::Bytes> frames) { return copy_frames(*this, frames); }
   size_t write_frames(std::span<const uint32_t> frame_sizes, auto get_source, auto write_frame) {
-    constexpr size_t kPrefetchDistance = 2;
-    std::array<uint8_t*, datapath::kBatchSize> buffers;
-    size_t index = 0;
-    while (index < frame_sizes.size()) {
-      const size_t end = index + reserve_frames(frame_sizes.subspan(index), &buffers[index]);
-      if (end == index) {
-        break;
-      }
-      for (size_t next = index; index < end; ++index) {
-        for (; next < std::min(index + kPrefetchDistance + 1, end); ++next) {
-          if (frame_sizes[next] > kFrameHeadSize) {
-            prefetch_frame_tail<Access::kWrite>(buffers[next], frame_sizes[next]);
-            prefetch_frame_tail<Access::kRead>(get_source(next).data(), get_source(next).size());
-          }
-        }
-        write_frame(index, buffers[index]);
-      }
-      commit_frames();
-    }
-    return index;
+    return io::write_frames(*this, frame_sizes, get_source, write_frame);
   }
 };
 

@@ -21,16 +21,17 @@ bool complete_checksum(const OffloadHeader& header, MutableBytes frame) {
   return true;
 }
 
-std::optional<Segmenter> Segmenter::parse_packet(const OffloadHeader& header, Bytes frame) {
+std::optional<Segmenter> Segmenter::parse_headers(const OffloadHeader& header, Bytes head,
+                                                  size_t packet_size) {
   const uint8_t type = header.segmentation_type & ~kSegmentationEcn;
   const bool is_udp = type == kSegmentationUdp;
   const size_t min_transport_size = is_udp ? kUdpHeaderSize : kTcpHeaderSize;
   if ((type != kSegmentationTcpIpv4 && type != kSegmentationTcpIpv6 && !is_udp) ||
       (header.flags & kNeedsChecksum) == 0 || header.segment_size == 0 ||
-      header.checksum_start + min_transport_size > frame.size()) {
+      header.checksum_start + min_transport_size > head.size()) {
     return std::nullopt;
   }
-  const LinkHeader link = parse_link_header(frame);
+  const LinkHeader link = parse_link_header(head);
   Segmenter segmenter;
   segmenter.is_udp_ = is_udp;
   segmenter.is_ipv4_ = is_udp ? link.ether_type == kEtherTypeIpv4 : type == kSegmentationTcpIpv4;
@@ -39,23 +40,32 @@ std::optional<Segmenter> Segmenter::parse_packet(const OffloadHeader& header, By
   segmenter.segment_size_ = header.segment_size;
   const size_t min_ip_size = segmenter.is_ipv4_ ? kIpv4HeaderSize : kIpv6HeaderSize;
   const size_t tcp_size =
-      is_udp ? kUdpHeaderSize : (frame[header.checksum_start + kTcpDataOffsetOffset] >> 4) * 4;
+      is_udp
+          ? kUdpHeaderSize
+          : (load_big_endian_once<uint8_t>(&head[header.checksum_start + kTcpDataOffsetOffset]) >>
+             4) *
+                4;
   const size_t headers_size = header.checksum_start + tcp_size;
   if (link.ether_type != (segmenter.is_ipv4_ ? kEtherTypeIpv4 : kEtherTypeIpv6) ||
       link.size + min_ip_size > header.checksum_start || tcp_size < min_transport_size ||
-      headers_size >= frame.size()) {
+      headers_size > head.size() || headers_size >= packet_size) {
     return std::nullopt;
   }
-  segmenter.headers_ = frame.first(headers_size);
-  segmenter.payload_ = frame.subspan(headers_size);
+  segmenter.headers_ = head.first(headers_size);
+  segmenter.payload_size_ = packet_size - headers_size;
   return segmenter;
 }
 
 size_t Segmenter::write_segment(size_t segment_index, uint8_t* output) const {
+  std::memcpy(output + headers_.size(), headers_.data() + get_payload_offset(segment_index),
+              get_payload_size(segment_index));
+  return finish_segment(segment_index, output);
+}
+
+size_t Segmenter::finish_segment(size_t segment_index, uint8_t* output) const {
   const size_t offset = segment_index * segment_size_;
-  const Bytes payload = payload_.subspan(offset, std::min(segment_size_, payload_.size() - offset));
+  const Bytes payload(output + headers_.size(), get_payload_size(segment_index));
   std::memcpy(output, headers_.data(), headers_.size());
-  std::memcpy(output + headers_.size(), payload.data(), payload.size());
   const size_t frame_size = headers_.size() + payload.size();
 
   uint8_t* ip = output + ip_offset_;
@@ -76,14 +86,14 @@ size_t Segmenter::write_segment(size_t segment_index, uint8_t* output) const {
     if (segment_index > 0) {
       tcp[kTcpFlagsOffset] &= ~kTcpWindowReduced;
     }
-    if (segment_index + 1 < get_segment_count()) {
+    if (offset + payload.size() < payload_size_) {
       tcp[kTcpFlagsOffset] &= ~(kTcpFin | kTcpPush);
     }
   }
   // The checksum field holds the pseudo-header's sum with the whole packet's length. Adding the
   // complement of that length removes it.
   const Checksum checksum = Checksum()
-                                .add_word(~static_cast<uint32_t>(tcp_header_size + payload_.size()))
+                                .add_word(~static_cast<uint32_t>(tcp_header_size + payload_size_))
                                 .add_word(tcp_header_size + payload.size())
                                 .add_bytes({tcp, tcp_header_size})
                                 .add_bytes(payload);

@@ -1,14 +1,13 @@
 #pragma once
 
-#include "io/tap/coalescer.h"
 #include "tests/wire/packet_builder.h"
+#include "wire/coalescer.h"
 #include "wire/inner_frame.h"
 #include "wire/segmenter.h"
 
 namespace overlay::testing {
 
 namespace offload = wire::offload;
-namespace tap = io::tap;
 
 inline std::vector<Buffer> segment_packet(const offload::OffloadHeader& header,
                                           wire::Bytes packet) {
@@ -23,9 +22,9 @@ inline std::vector<Buffer> segment_packet(const offload::OffloadHeader& header,
 
 /// Coalesces a prefix of `frames` and segments the result. Empty if nothing is coalesced.
 inline std::vector<Buffer> coalesce_and_segment(const std::vector<Buffer>& frames) {
-  tap::CoalescedPacket coalesced;
+  offload::CoalescedPacket coalesced;
   const size_t count =
-      tap::coalesce_frames(std::vector<wire::Bytes>(frames.begin(), frames.end()), coalesced);
+      offload::coalesce_frames(std::vector<wire::Bytes>(frames.begin(), frames.end()), coalesced);
   if (count == 1) {
     return {};
   }

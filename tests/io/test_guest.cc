@@ -15,8 +15,9 @@ common::FileDescriptor create_memory_file(size_t size) {
   return file;
 }
 
-TestGuest::TestGuest(io::Poller& poller, uint64_t features) : poller_(poller), features_(features) {
-  for (uint32_t index = 0; index < vhost::kQueueCount; ++index) {
+TestGuest::TestGuest(io::Poller& poller, uint64_t features, uint32_t pair_count)
+    : poller_(poller), features_(features), queue_count_(pair_count * vhost::kQueuesPerPair) {
+  for (uint32_t index = 0; index < queue_count_; ++index) {
     kicks_[index] = common::check_descriptor(::eventfd(0, EFD_CLOEXEC), "create eventfd");
     calls_[index] =
         common::check_descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create eventfd");
@@ -40,7 +41,7 @@ void TestGuest::attach_device(const std::filesystem::path& socket_path) {
       {{{0, kRegionSize, base, 0}, {kRegionSize, kRegionSize, base + kRegionSize, kRegionSize}}}};
   send_request(Request::kSetMemoryTable, get_object_bytes(table),
                {memory_file_.get(), memory_file_.get()});
-  for (uint32_t index = 0; index < vhost::kQueueCount; ++index) {
+  for (uint32_t index = 0; index < queue_count_; ++index) {
     send_request(Request::kSetRingSize, get_object_bytes(vhost::RingState{index, kQueueSize}));
     send_request(Request::kSetRingBase,
                  get_object_bytes(vhost::RingState{index, get_queue(index).used_header.index}));
@@ -50,6 +51,14 @@ void TestGuest::attach_device(const std::filesystem::path& socket_path) {
     if ((features_ & vhost::kFeatureProtocolFeatures) != 0) {
       send_request(Request::kSetRingEnable, get_object_bytes(vhost::RingState{index, 1}));
     }
+  }
+  synchronize_backend();
+}
+
+void TestGuest::set_enabled_pair_count(uint32_t count) {
+  for (uint32_t index = 0; index < queue_count_; ++index) {
+    const uint32_t value = index < count * vhost::kQueuesPerPair ? 1 : 0;
+    send_request(Request::kSetRingEnable, get_object_bytes(vhost::RingState{index, value}));
   }
   synchronize_backend();
 }
@@ -132,8 +141,8 @@ void TestGuest::publish_chain(uint32_t queue_index, std::vector<vhost::Descripto
     chain[index].flags |= vhost::kDescriptorNext;
     chain[index].next = is_indirect ? index + 1 : (head + index + 1) % kQueueSize;
   }
-  if (queue_index == vhost::kReceiveQueue) {
-    receive_chains_[head] = chain;
+  if (queue_index % vhost::kQueuesPerPair == vhost::kReceiveQueue) {
+    receive_chains_[{queue_index, head}] = chain;
   }
   if (is_indirect) {
     const uint32_t size = chain.size() * sizeof(vhost::Descriptor);
@@ -152,8 +161,9 @@ size_t TestGuest::get_header_size() const {
 }
 
 void TestGuest::transmit_frame(const Buffer& frame, const std::vector<uint32_t>& split_sizes,
-                               bool is_indirect) {
-  Buffer bytes(get_header_size());
+                               bool is_indirect, const wire::offload::OffloadHeader& header) {
+  Buffer bytes = to_buffer(get_object_bytes(header));
+  bytes.resize(get_header_size());
   bytes.insert(bytes.end(), frame.begin(), frame.end());
   std::vector<vhost::Descriptor> chain;
   for (size_t offset = 0; offset < bytes.size(); offset += chain.back().size) {
@@ -162,7 +172,7 @@ void TestGuest::transmit_frame(const Buffer& frame, const std::vector<uint32_t>&
     chain.push_back({allocate_buffer(size + 1), size, 0, 0});
     std::memcpy(get_memory(chain.back().address), &bytes[offset], size);
   }
-  publish_chain(vhost::kTransmitQueue, chain, is_indirect);
+  publish_chain(pair_offset_ + vhost::kTransmitQueue, chain, is_indirect);
 }
 
 void TestGuest::post_buffers(size_t count, const std::vector<uint32_t>& sizes, bool is_indirect) {
@@ -172,15 +182,16 @@ void TestGuest::post_buffers(size_t count, const std::vector<uint32_t>& sizes, b
     for (const uint32_t size : sizes) {
       chain.push_back({allocate_buffer(size + 1), size, vhost::kDescriptorWrite, 0});
     }
-    publish_chain(vhost::kReceiveQueue, chain, is_indirect);
+    publish_chain(pair_offset_ + vhost::kReceiveQueue, chain, is_indirect);
   }
 }
 
 Buffer TestGuest::take_used_buffer() {
+  const uint32_t queue_index = pair_offset_ + vhost::kReceiveQueue;
   const vhost::UsedElement element =
-      get_queue(vhost::kReceiveQueue).used[next_used_++ % kQueueSize];
+      get_queue(queue_index).used[next_used_[queue_index]++ % kQueueSize];
   Buffer bytes;
-  for (const vhost::Descriptor& descriptor : receive_chains_.at(element.head)) {
+  for (const vhost::Descriptor& descriptor : receive_chains_.at({queue_index, element.head})) {
     const uint8_t* data = get_memory(descriptor.address);
     bytes.insert(bytes.end(), data, data + descriptor.size);
   }
@@ -191,17 +202,29 @@ Buffer TestGuest::take_used_buffer() {
   return bytes;
 }
 
+std::vector<TestGuest::Packet> TestGuest::take_received_packets() {
+  std::vector<Packet> packets;
+  const uint32_t queue_index = pair_offset_ + vhost::kReceiveQueue;
+  Queue& queue = get_queue(queue_index);
+  const uint16_t used_index = __atomic_load_n(&queue.used_header.index, __ATOMIC_ACQUIRE);
+  while (next_used_[queue_index] != used_index) {
+    Buffer bytes = take_used_buffer();
+    const int buffer_count = get_header_size() == 12 ? bytes.at(10) | bytes.at(11) << 8 : 1;
+    for (int index = 1; index < buffer_count; ++index) {
+      std::ranges::copy(take_used_buffer(), std::back_inserter(bytes));
+    }
+    Packet& packet = packets.emplace_back();
+    packet.bytes = to_buffer(wire::Bytes(bytes).subspan(get_header_size()));
+    std::memcpy(&packet.header, bytes.data(), sizeof(packet.header));
+  }
+  __atomic_store_n(&queue.used_event, used_index, __ATOMIC_RELEASE);
+  return packets;
+}
+
 std::vector<Buffer> TestGuest::take_received_frames() {
   std::vector<Buffer> frames;
-  const uint16_t used_index =
-      __atomic_load_n(&get_queue(vhost::kReceiveQueue).used_header.index, __ATOMIC_ACQUIRE);
-  while (next_used_ != used_index) {
-    Buffer frame = take_used_buffer();
-    const int buffer_count = get_header_size() == 12 ? frame.at(10) | frame.at(11) << 8 : 1;
-    for (int index = 1; index < buffer_count; ++index) {
-      std::ranges::copy(take_used_buffer(), std::back_inserter(frame));
-    }
-    frames.push_back(to_buffer(wire::Bytes(frame).subspan(get_header_size())));
+  for (Packet& packet : take_received_packets()) {
+    frames.push_back(std::move(packet.bytes));
   }
   return frames;
 }

@@ -160,16 +160,19 @@ TEST(VhostLongChainTest, CopiesAChainOfTheLargestQueueOverManyBatches) {
   vhost::GuestMemory memory;
   memory.add_region({0, sizeof(Memory), 0, 0}, std::move(file));
   vhost::QueueCounters counters;
+  vhost::TransmitBatch transmit_batch;
   vhost::TransmitQueue queue(memory,
                              {.size = kSize,
                               .available_address = offsetof(Memory, available_header),
                               .used_address = offsetof(Memory, used_header)},
-                             vhost::kFeatureVersion1, counters, datapath::kMaxGuestFrameSize);
+                             vhost::kFeatureVersion1, counters, datapath::kMaxGuestFrameSize,
+                             transmit_batch);
 
   std::array<wire::Bytes, 1> frames;
   for (int batch = 1; batch < 64; ++batch) {
     ASSERT_EQ(queue.read_frames(frames), 0);
     ASSERT_EQ(queue.count_pending(), 1);
+    transmit_batch.clear();
   }
   ASSERT_EQ(queue.read_frames(frames), 1);
   EXPECT_EQ(to_buffer(frames[0]), frame);

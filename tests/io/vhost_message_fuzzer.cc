@@ -3,6 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 #include <spdlog/spdlog.h>
 
+#include "io/vhost/port.h"
 #include "tests/fuzz/check.h"
 #include "tests/io/test_guest.h"
 
@@ -19,6 +20,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   port->start(poller, {});
 
   FuzzedDataProvider input(data, size);
+  if (input.ConsumeBool()) {
+    static_cast<vhost::VhostUserPort&>(*port).offer_offloads();
+  }
   TestGuest guest(poller);
   guest.transmit_frame(frame);
   guest.post_buffers(8);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "io/vhost/port.h"
 #include "tests/io/test_guest.h"
 
 namespace overlay::testing {
@@ -15,8 +16,10 @@ using vhost::Request;
 /// A started port with an attached guest.
 class VhostPortTest : public ::testing::Test {
  protected:
-  explicit VhostPortTest(uint64_t features = TestGuest::kModernFeatures)
-      : guest_(poller_, features) {
+  explicit VhostPortTest(uint64_t features = TestGuest::kModernFeatures, uint32_t pair_count = 1)
+      : guest_(poller_, features, pair_count),
+        offers_offloads_(
+            (features & (vhost::kTransmitOffloadFeatures | vhost::kReceiveOffloadFeatures)) != 0) {
     restart_port();
   }
 
@@ -27,8 +30,19 @@ class VhostPortTest : public ::testing::Test {
   /// Discards the port as a crash would, and reconnects the guest to a new one.
   void restart_port() {
     port_ = io::create_vhost_user_port(socket_path_, kSourceMac);
+    if (offers_offloads_) {
+      static_cast<vhost::VhostUserPort&>(*port_).offer_offloads();
+    }
     start_port();
     guest_.attach_device(socket_path_);
+  }
+
+  void hand_over_port() {
+    port_->stop();
+    std::unique_ptr<io::Port> successor = io::import_vhost_user_port(port_->export_device());
+    successor->import_position(port_->export_position());
+    port_ = std::move(successor);
+    start_port();
   }
 
   void expect_forwarding() {
@@ -45,6 +59,7 @@ class VhostPortTest : public ::testing::Test {
   io::Poller poller_;
   std::unique_ptr<io::Port> port_;
   TestGuest guest_;
+  bool offers_offloads_;
   int readable_count_ = 0;
   int state_change_count_ = 0;
 };

@@ -4,6 +4,7 @@
 #include "io/vhost/receive_queue.h"
 #include "io/vhost/transmit_queue.h"
 #include "tests/fuzz/check.h"
+#include "tests/io/tcp_packet.h"
 #include "tests/io/test_guest.h"
 
 using namespace overlay;
@@ -17,8 +18,10 @@ constexpr size_t kMargin = 1024;
 constexpr size_t kRegionSize = kPageSize - 2 * kMargin;
 constexpr uint8_t kMarginByte = 0xA5;
 
-void exercise_transmit_queue(vhost::TransmitQueue queue, wire::Bytes region) {
+void exercise_transmit_queue(vhost::TransmitQueue queue, vhost::TransmitBatch& batch,
+                             wire::Bytes region) {
   for (int round = 0; round < 3; ++round) {
+    batch.clear();
     std::array<wire::Bytes, 5> frames;
     for (const wire::Bytes frame : std::span(frames).first(queue.read_frames(frames))) {
       FUZZ_CHECK(frame.size() >= wire::kEthernetHeaderSize && frame.size() <= wire::kMaxFrameSize);
@@ -28,7 +31,7 @@ void exercise_transmit_queue(vhost::TransmitQueue queue, wire::Bytes region) {
                  (offset >= kMargin && offset + frame.size() <= kMargin + kRegionSize));
       FUZZ_CHECK(to_buffer(frame).size() == frame.size());  // ASan checks a copied frame.
     }
-    queue.release_frames();
+    queue.publish_used();
     queue.enable_kicks();
   }
 }
@@ -42,6 +45,12 @@ void exercise_receive_queue(vhost::ReceiveQueue queue, std::span<const uint32_t>
       std::memset(buffers[index], round, sizes[index]);
     }
     queue.commit_frames();
+    static const TcpPacket packet(/*is_ipv4=*/true, 700, 200);
+    static const std::vector<Buffer> segments = segment_packet(packet.header, packet.frame);
+    FUZZ_CHECK(queue.send_frames(std::vector<wire::Bytes>(segments.begin(), segments.end())) <=
+               segments.size());
+    queue.publish_used();
+    queue.get_read_progress();
   }
 }
 
@@ -76,7 +85,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   vhost::QueueCounters counters;
   if (is_transmit) {
-    exercise_transmit_queue({memory, config, features, counters, wire::kMaxFrameSize},
+    vhost::TransmitBatch batch;
+    exercise_transmit_queue({memory, config, features, counters, wire::kMaxFrameSize, batch}, batch,
                             {region, kRegionSize});
   } else {
     exercise_receive_queue({memory, config, features, counters}, sizes);

@@ -6,6 +6,7 @@
 #include "inventory/validation.h"
 #include "protocol/generation.h"
 #include "protocol/migration/move_steps.h"
+#include "wire/capability.h"
 
 namespace overlay::controller {
 namespace {
@@ -137,6 +138,14 @@ void record_armed_moves(const schema::Hello& hello, Decision& decision) {
   if (process.has_armed_moves()) {
     *decision.change.add_processes() = std::move(process);
   }
+}
+
+bool lacks_port_offloads(const FleetState& state, const std::string& host_name) {
+  const auto host = state.rollout.hosts.find(host_name);
+  const auto process = state.processes.find(host_name);
+  return host != state.rollout.hosts.end() && host->second.is_managed &&
+         process != state.processes.end() &&
+         !wire::has_capability(process->second.capabilities(), wire::Capability::kPortOffloads);
 }
 
 }  // namespace
@@ -309,6 +318,7 @@ void HostSessions::on_state_reset(const FleetState& state) {
   encoder_ = std::make_unique<inventory::TableEncoder>(state.inventory);
   queued_revision_ = 0;
   unconfirmed_hosts_.clear();
+  hosts_without_offloads_.clear();
 }
 
 void HostSessions::on_state_changed(const FleetState& state, const schema::StateChange& change,
@@ -323,6 +333,7 @@ void HostSessions::on_state_changed(const FleetState& state, const schema::State
     }
   }
   queued_revision_ = state.inventory.get_revision();
+  const bool has_withheld_offloads = !hosts_without_offloads_.empty();
   for (const std::string& name : change.removed_hosts()) {
     review_host(state, name);
   }
@@ -331,6 +342,11 @@ void HostSessions::on_state_changed(const FleetState& state, const schema::State
   }
   for (const schema::HostProcess& process : change.processes()) {
     review_host(state, process.name());
+  }
+  if (has_withheld_offloads && hosts_without_offloads_.empty()) {
+    for (const auto& [name, entry] : state.inventory.get_hosts()) {
+      queue_.push_change(entry.host.address(), queued_revision_, /*is_urgent=*/false);
+    }
   }
 }
 
@@ -375,6 +391,11 @@ void HostSessions::review_host(const FleetState& state, const std::string& host_
     unconfirmed_hosts_.insert(host_name);
   } else {
     unconfirmed_hosts_.erase(host_name);
+  }
+  if (lacks_port_offloads(state, host_name)) {
+    hosts_without_offloads_.insert(host_name);
+  } else {
+    hosts_without_offloads_.erase(host_name);
   }
   for (Session* session : find_sessions(host_name)) {
     if (!is_current_process(state, session->stream->get_hello())) {
@@ -566,7 +587,11 @@ void HostSessions::send_update(const FleetState& state, const inventory::HostEnt
     assignment->set_revision_history_id(
         has_tables ? state.histories.find_revision_id(state.inventory.get_revision())
                    : session.sent_assignment.revision_history_id());
+    // A guest that has taken the offloads could not migrate to such a host.
+    assignment->set_offers_port_offloads(hosts_without_offloads_.empty());
     if (assignment->epoch() != session.sent_assignment.epoch() ||
+        (assignment->offers_port_offloads() && !session.sent_assignment.offers_port_offloads() &&
+         !is_agent(hello)) ||
         assignment->revision_history_id() != session.sent_assignment.revision_history_id()) {
       *message.mutable_assignment() = session.sent_assignment = *assignment;
     }

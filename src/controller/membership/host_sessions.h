@@ -124,6 +124,8 @@ class HostSessions {
   std::map<uint64_t, schema::LaggingHost> lagging_hosts_;
   /// The hosts of any replica that have to confirm their assignment or to be read back.
   std::set<std::string> unconfirmed_hosts_;
+  /// The managed hosts of any replica whose overlayd lacks Capability::kPortOffloads.
+  std::set<std::string> hosts_without_offloads_;
   /// (revision, session key) of each update with an urgent change above `published_revision_`.
   std::deque<std::pair<uint64_t, std::string>> urgent_updates_;
   /// The hosts that a revision affects are absent, or one has disconnected before saving it.

@@ -10,11 +10,11 @@
 #include "io/input_watch.h"
 #include "io/interface_request.h"
 #include "io/mapping.h"
-#include "io/tap/coalescer.h"
 #include "io/tap/fragment_buffer.h"
 #include "io/tap/guest_queues.h"
 #include "io/tap/interface.h"
 #include "io/tap/stack_isolation.h"
+#include "wire/coalescer.h"
 #include "wire/headers.h"
 #include "wire/segmenter.h"
 
@@ -242,8 +242,8 @@ size_t TapPort::send_multicast_fragment(wire::Bytes frame) {
 }
 
 size_t TapPort::write_packet(std::span<const wire::Bytes> frames) {
-  tap::CoalescedPacket packet;
-  const size_t count = tap::coalesce_frames(frames, packet);
+  offload::CoalescedPacket packet;
+  const size_t count = offload::coalesce_frames(frames, packet);
   if (count == 1) {
     packet.offload = {};
   }

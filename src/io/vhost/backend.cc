@@ -36,15 +36,15 @@ void lock_with_spin(std::mutex& mutex) {
 
 Backend::Backend(const std::filesystem::path& socket_path, size_t max_frame_size)
     : socket_path_(socket_path),
-      max_frame_size_(max_frame_size),
-      listener_(common::listen_unix(socket_path, SOCK_STREAM | SOCK_NONBLOCK)) {
+      listener_(common::listen_unix(socket_path, SOCK_STREAM | SOCK_NONBLOCK)),
+      transmit_queues_(transmit_counters_, max_frame_size) {
   prepare_interrupts();
 }
 
 Backend::Backend(const state::VhostBackend& state, ExportReader& reader, size_t max_frame_size)
     : socket_path_(state.socket_path()),
-      max_frame_size_(max_frame_size),
-      listener_(reader.take_optional_descriptor(state.listener())) {
+      listener_(reader.take_optional_descriptor(state.listener())),
+      transmit_queues_(transmit_counters_, max_frame_size) {
   prepare_interrupts();
   import_session(state, reader);
 }
@@ -55,7 +55,7 @@ void Backend::import_session(const state::VhostBackend& state, ExportReader& rea
   }
   try {
     session_.emplace(state.session(), reader);
-    for (uint32_t index = 0; index < kQueueCount; ++index) {
+    for (uint32_t index = 0; index < session_->get_queue_count(); ++index) {
       if (session_->is_queue_running(index)) {
         Virtqueue::prefault_rings(session_->get_memory(), session_->get_queue(index));
       }
@@ -71,7 +71,7 @@ void Backend::import_session(const state::VhostBackend& state, ExportReader& rea
 void Backend::set_oversize_handler(ReceiveQueue::OversizeHandler handler) {
   on_oversize_ = [this, handler = std::move(handler)](wire::Bytes frame, uint32_t max_frame_size) {
     handler(frame, max_frame_size);
-    if (transmit_queue_) {
+    if (!transmit_queues_.empty()) {
       signal_interrupt(session_->get_queue(kTransmitQueue).kick.get());
     }
   };
@@ -84,6 +84,16 @@ void Backend::export_state(state::VhostBackend& state, ExportWriter& writer) con
   if (session_) {
     session_->export_state(*state.mutable_session(), writer);
   }
+}
+
+std::string Backend::export_position() const {
+  const std::lock_guard lock(mutex_);
+  return receive_queues_.export_position();
+}
+
+void Backend::import_position(const std::string& position) {
+  const std::lock_guard lock(mutex_);
+  receive_queues_.import_position(position);
 }
 
 common::FileDescriptor Backend::export_checkpoint(state::VhostBackend& state,
@@ -176,7 +186,7 @@ void Backend::accept_connection() {
     const std::lock_guard lock(mutex_);
     ++generation_;
     ++connection_count_;
-    session_.emplace(std::move(connection));
+    session_.emplace(std::move(connection), offers_offloads_);
     watch_socket();
   }
 }
@@ -202,12 +212,11 @@ void Backend::serve_message() {
 }
 
 void Backend::announce_queues() {
-  if (transmit_queue_) {
-    // An earlier process may have died between publishing buffers and announcing them.
-    transmit_queue_->send_interrupt();
-  }
-  if (const std::lock_guard lock(mutex_); receive_queue_) {
-    receive_queue_->send_interrupt();
+  // An earlier process may have died between publishing buffers and announcing them.
+  transmit_queues_.send_interrupts();
+  {
+    const std::lock_guard lock(mutex_);
+    receive_queues_.send_interrupts();
   }
   callbacks_.on_readable();
   callbacks_.on_state_changed();
@@ -234,34 +243,44 @@ void Backend::create_queues() {
   if (!session_) {
     return;
   }
+  // The first pair decides for the device. The others are disabled only to lower the pair count.
   if (session_->is_queue_running(kReceiveQueue)) {
     session_->restore_lost_features();
-    Virtqueue::apply_base_index(session_->get_memory(), session_->get_queue(kReceiveQueue));
-    receive_queue_.emplace(session_->get_memory(), session_->get_queue(kReceiveQueue),
-                           session_->get_features(), receive_counters_, on_oversize_);
-    watch_kicks(kReceiveQueue, [this] {
-      receive_queue_->resume_after_long_chain();
-      callbacks_.on_state_changed();
-    });
+    create_receive_queues();
   }
   if (is_discarding_ || session_->is_queue_running(kTransmitQueue)) {
-    create_transmit_queue();
+    create_transmit_queues();
   } else if (session_->is_queue_started(kTransmitQueue)) {
     schedule_discard();
   }
 }
 
-void Backend::create_transmit_queue() {
-  Virtqueue::apply_base_index(session_->get_memory(), session_->get_queue(kTransmitQueue));
-  transmit_queue_.emplace(session_->get_memory(), session_->get_queue(kTransmitQueue),
-                          session_->get_features(), transmit_counters_, max_frame_size_);
-  watch_kicks(kTransmitQueue, callbacks_.on_readable);
+void Backend::create_receive_queues() {
+  receive_queues_.create_queues(*session_, receive_counters_, on_oversize_);
+  for (uint32_t index = kReceiveQueue; index < session_->get_queue_count();
+       index += kQueuesPerPair) {
+    watch_kicks(index, [this, index] {
+      receive_queues_.get_queue(index / kQueuesPerPair).resume_after_long_chain();
+      callbacks_.on_state_changed();
+    });
+  }
+}
+
+void Backend::create_transmit_queues() {
+  transmit_queues_.create_queues(*session_);
+  for (uint32_t index = kTransmitQueue; index < session_->get_queue_count();
+       index += kQueuesPerPair) {
+    watch_kicks(index, callbacks_.on_readable);
+  }
 }
 
 // A kick descriptor is edge-triggered and never read, because a read could block.
 void Backend::watch_kicks(uint32_t queue_index, const std::function<void()>& callback) {
-  kick_watches_[queue_index] = poller_->watch_descriptor(
-      session_->get_queue(queue_index).kick.get(), Poller::Trigger::kEdge, callback);
+  if (!session_->is_queue_started(queue_index)) {
+    return;
+  }
+  kick_watches_.push_back(poller_->watch_descriptor(session_->get_queue(queue_index).kick.get(),
+                                                    Poller::Trigger::kEdge, callback));
   if (session_->get_queue(queue_index).is_polled) {
     start_poll_timer();
   }
@@ -280,7 +299,7 @@ void Backend::start_poll_timer() {
     uint64_t expiration_count = 0;
     [[maybe_unused]] const ssize_t ignored_size =
         ::read(poll_timer_.get(), &expiration_count, sizeof(expiration_count));
-    if (transmit_queue_ && transmit_queue_->count_pending() != 0) {
+    if (transmit_queues_.count_pending() != 0) {
       callbacks_.on_readable();
     }
     if (is_waiting_for_space_.exchange(false)) {
@@ -305,16 +324,10 @@ void Backend::schedule_discard() {
 void Backend::destroy_queues() {
   is_discarding_ = false;
   discard_watch_ = {};
-  kick_watches_ = {};
+  kick_watches_.clear();
   poll_watch_ = {};
-  if (receive_queue_) {
-    session_->get_queue(kReceiveQueue).base_index = receive_queue_->get_position();
-  }
-  if (transmit_queue_) {
-    session_->get_queue(kTransmitQueue).base_index = transmit_queue_->get_position();
-  }
-  receive_queue_.reset();
-  transmit_queue_.reset();
+  receive_queues_.destroy_queues();
+  transmit_queues_.destroy_queues();
 }
 
 void Backend::end_session() {
@@ -324,6 +337,7 @@ void Backend::end_session() {
   // Another process may hold a duplicate of the connection, from a handover that is under way.
   ::shutdown(session_->get_connection(), SHUT_RDWR);
   session_.reset();
+  receive_queues_.forget_spread();
   watch_socket();
 }
 
@@ -339,22 +353,15 @@ bool Backend::are_queues_running() const {
          session_->is_queue_running(kTransmitQueue);
 }
 
-bool Backend::enable_notifications() {
-  return !transmit_queue_ ||
-         (transmit_queue_->enable_kicks() && transmit_queue_->count_pending() == 0);
-}
+bool Backend::enable_notifications() { return transmit_queues_.enable_kicks(); }
 
-void Backend::disable_notifications() {
-  if (transmit_queue_) {
-    transmit_queue_->disable_kicks();
-  }
-}
+void Backend::disable_notifications() { transmit_queues_.disable_kicks(); }
 
 uint64_t Backend::mark_backlog() {
-  if (!transmit_queue_) {
+  if (transmit_queues_.empty()) {
     return 0;
   }
-  const size_t pending_count = transmit_queue_->count_pending();
+  const size_t pending_count = transmit_queues_.count_pending();
   if (pending_count >= session_->get_queue(kTransmitQueue).size * 3 / 4) {
     ++full_ring_count_;
   }
@@ -362,32 +369,38 @@ uint64_t Backend::mark_backlog() {
 }
 
 bool Backend::is_backlog_read(uint64_t token) const {
-  return !transmit_queue_ || transmit_counters_.consumed_buffers >= token ||
-         transmit_queue_->is_drained();
+  return transmit_counters_.consumed_buffers >= token || transmit_queues_.is_drained();
+}
+
+size_t Backend::deliver_frames(std::span<const wire::Bytes> frames) {
+  lock_with_spin(mutex_);
+  const std::lock_guard lock(mutex_, std::adopt_lock);
+  return receive_queues_.send_frames(frames);
 }
 
 size_t Backend::reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) {
   lock_with_spin(mutex_);
-  const size_t count = receive_queue_ ? receive_queue_->reserve_frames(frame_sizes, buffers) : 0;
+  const size_t count = receive_queues_.empty()
+                           ? 0
+                           : receive_queues_.get_queue(0).reserve_frames(frame_sizes, buffers);
   if (count == 0) {
-    if (receive_queue_) {
-      receive_queue_->commit_frames();
-    }
     mutex_.unlock();
   }
   return count;
 }
 
 void Backend::commit_frames() {
-  receive_queue_->disable_kicks();
-  receive_queue_->commit_frames();
+  ReceiveQueue& queue = receive_queues_.get_queue(0);
+  queue.disable_kicks();
+  queue.commit_frames();
+  queue.publish_used();
   mutex_.unlock();
 }
 
 bool Backend::request_space_notification() {
   const std::lock_guard lock(mutex_);
   is_waiting_for_space_ = true;
-  return !receive_queue_ || receive_queue_->enable_kicks();
+  return receive_queues_.enable_kicks();
 }
 
 void Backend::append_counters(std::vector<DeviceCounter>& counters) const {

@@ -7,9 +7,9 @@
 #include "io/copy.h"
 #include "io/link.h"
 #include "io/peer_filter.h"
-#include "io/vhost/receive_queue.h"
+#include "io/vhost/receive_queues.h"
 #include "io/vhost/session.h"
-#include "io/vhost/transmit_queue.h"
+#include "io/vhost/transmit_queues.h"
 
 namespace overlay::io::vhost {
 
@@ -25,7 +25,11 @@ class Backend final : public Link {
   void set_peer_filter(PeerFilter admit_peer) { admit_peer_ = std::move(admit_peer); }
   /// `handler` runs on any worker, and on_readable follows it.
   void set_oversize_handler(ReceiveQueue::OversizeHandler handler);
+  /// Later connections are offered the offloads and multiqueue. Any thread may call it.
+  void offer_offloads() { offers_offloads_ = true; }
   void export_state(state::VhostBackend& state, ExportWriter& writer) const;
+  std::string export_position() const;
+  void import_position(const std::string& position);
 
   // See io/vhost/port.h.
   /// Returns the obsolescence event, or an invalid descriptor instead of a checkpoint.
@@ -43,20 +47,23 @@ class Backend final : public Link {
   void append_counters(std::vector<DeviceCounter>& counters) const override;
 
   size_t receive(std::span<wire::Bytes> frames) override {
-    const size_t count = transmit_queue_ ? transmit_queue_->read_frames(frames) : 0;
+    const size_t count = transmit_queues_.read_frames(frames);
     if (is_discarding_ && count > 0) [[unlikely]] {
       discarded_frame_count_ += count;
-      transmit_queue_->release_frames();
+      transmit_queues_.release_frames();
       return 0;
     }
     return count;
   }
-  void release() override { transmit_queue_->release_frames(); }
+  void release() override { transmit_queues_.release_frames(); }
   uint64_t mark_backlog() override;
   bool is_backlog_read(uint64_t token) const override;
   /// The driver reports no drops, so this counts the backlog marks that found the ring nearly full.
   uint64_t get_overflow_count() const override { return full_ring_count_; }
 
+  /// As datapath::Port::send(), with all receive queues and the guest's offloads.
+  size_t deliver_frames(std::span<const wire::Bytes> frames);
+  /// These use the first receive queue.
   size_t reserve_frames(std::span<const uint32_t> frame_sizes, uint8_t** buffers) override;
   void commit_frames() override;
   bool request_space_notification() override;
@@ -68,7 +75,7 @@ class Backend final : public Link {
            discarded_frame_count_;
   }
 
-  /// True while both queues run. Any thread may call it.
+  /// True while the first pair of queues runs. Any thread may call it.
   bool is_attached() const { return is_attached_; }
   bool take_announcement_request() {
     if (!session_ || !session_->take_announcement_request()) [[likely]] {
@@ -93,7 +100,8 @@ class Backend final : public Link {
   /// Runs `change` without the queues and rebuilds them. If either throws, the session ends.
   void reconfigure_queues(const std::function<void()>& change);
   void create_queues();
-  void create_transmit_queue();
+  void create_receive_queues();
+  void create_transmit_queues();
   void watch_kicks(uint32_t queue_index, const std::function<void()>& callback);
   void start_poll_timer();
   void schedule_discard();
@@ -103,10 +111,10 @@ class Backend final : public Link {
   bool are_queues_running() const;
 
   std::filesystem::path socket_path_;
-  size_t max_frame_size_;
   /// Invalid in a backend that is imported from a checkpoint.
   common::FileDescriptor listener_;
   PeerFilter admit_peer_;
+  std::atomic<bool> offers_offloads_ = false;
   ReceiveQueue::OversizeHandler on_oversize_;
   std::optional<Session> session_;
   /// The session comes from resume_session(), and has not been admitted.
@@ -122,24 +130,24 @@ class Backend final : public Link {
   Poller* poller_ = nullptr;
   DeviceCallbacks callbacks_;
   Poller::Watch socket_watch_;
-  std::array<Poller::Watch, kQueueCount> kick_watches_;
+  std::vector<Poller::Watch> kick_watches_;
   /// Stands in for the kicks of polled queues.
   common::FileDescriptor poll_timer_;
   Poller::Watch poll_watch_;
   std::atomic<bool> is_waiting_for_space_ = false;
 
-  std::optional<TransmitQueue> transmit_queue_;
   QueueCounters transmit_counters_;
-  /// The transmit queue is started but disabled, so its buffers are returned unsent.
+  TransmitQueues transmit_queues_;
+  /// The first transmit queue is started but disabled, so all buffers are returned unsent.
   bool is_discarding_ = false;
   uint64_t discarded_frame_count_ = 0;
   common::FileDescriptor discard_timer_;
   Poller::Watch discard_watch_;
 
-  /// Guards the receive queue, which all workers write, and changes to the session.
+  /// Guards the receive queues, which all workers write, and changes to the session.
   alignas(kCacheLineSize) mutable std::mutex mutex_;
-  std::optional<ReceiveQueue> receive_queue_;
   QueueCounters receive_counters_;
+  ReceiveQueues receive_queues_;
 };
 
 }  // namespace overlay::io::vhost

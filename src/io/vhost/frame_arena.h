@@ -7,11 +7,11 @@
 
 namespace overlay::io::vhost {
 
-/// Room for the frames of one batch that are not contiguous in guest memory.
+/// Room for the frames of one batch that cannot be read or written in guest memory.
 class FrameArena {
  public:
-  bool is_full() const { return used_size_ + datapath::kMaxGuestFrameSize > kCapacity; }
-  /// The arena is not full, and `size` is at most datapath::kMaxGuestFrameSize.
+  bool has_room(size_t size) const { return used_size_ + size <= kCapacity; }
+  /// Requires has_room(size), which an empty arena has for datapath::kMaxGuestFrameSize.
   uint8_t* allocate_frame(size_t size) {
     if (!storage_) {
       storage_ = std::make_unique_for_overwrite<uint8_t[]>(kCapacity);

@@ -57,8 +57,11 @@ class BackendPort final : public vhost::VhostUserPort {
   /// holder would serve the session beside the successor, once this process has ended.
   std::string export_position() const override {
     backend_.invalidate_checkpoint();
-    return {};
+    return backend_.export_position();
   }
+  void import_position(const std::string& position) override { backend_.import_position(position); }
+
+  void offer_offloads() override { backend_.offer_offloads(); }
 
   std::optional<vhost::Checkpoint> take_checkpoint() override {
     ExportWriter writer;
@@ -103,9 +106,9 @@ class BackendPort final : public vhost::VhostUserPort {
   }
 
   size_t send(std::span<const wire::Bytes> frames) override {
-    size_t sent_count = backend_.send_frames(frames);
+    size_t sent_count = backend_.deliver_frames(frames);
     if (sent_count < frames.size() && !backend_.request_space_notification()) {
-      sent_count += backend_.send_frames(frames.subspan(sent_count));
+      sent_count += backend_.deliver_frames(frames.subspan(sent_count));
     }
     return sent_count;
   }

@@ -21,6 +21,11 @@ struct Checkpoint {
 /// The type of what create_vhost_user_port() and import_vhost_user_port() return.
 class VhostUserPort : public Port {
  public:
+  /// Later connections are offered the offloads and multiqueue, which release 0.4.0 lacks. QEMU
+  /// refuses a backend without a feature that its guest uses, so nothing takes the offer back. Any
+  /// thread may call it.
+  virtual void offer_offloads() = 0;
+
   /// Makes any earlier checkpoint obsolete. Empty unless the queues run, and the front end has
   /// negotiated RARP as QEMU does. Any thread may call these two.
   virtual std::optional<Checkpoint> take_checkpoint() = 0;

@@ -85,8 +85,16 @@ struct LogDescription {
 };
 inline constexpr uint64_t kLogPageSize = 4096;
 
+inline constexpr uint64_t kFeatureHostChecksum = 1ULL << 0;
+inline constexpr uint64_t kFeatureGuestChecksum = 1ULL << 1;
+inline constexpr uint64_t kFeatureGuestTso4 = 1ULL << 7;
+inline constexpr uint64_t kFeatureGuestTso6 = 1ULL << 8;
+inline constexpr uint64_t kFeatureHostTso4 = 1ULL << 11;
+inline constexpr uint64_t kFeatureHostTso6 = 1ULL << 12;
+inline constexpr uint64_t kFeatureHostEcn = 1ULL << 13;
 inline constexpr uint64_t kFeatureMergeableBuffers = 1ULL << 15;
 inline constexpr uint64_t kFeatureGuestAnnounce = 1ULL << 21;
+inline constexpr uint64_t kFeatureMultiqueue = 1ULL << 22;
 inline constexpr uint64_t kFeatureLogAll = 1ULL << 26;
 inline constexpr uint64_t kFeatureAnyLayout = 1ULL << 27;
 inline constexpr uint64_t kFeatureIndirectDescriptors = 1ULL << 28;
@@ -94,14 +102,23 @@ inline constexpr uint64_t kFeatureProtocolFeatures = 1ULL << 30;
 inline constexpr uint64_t kFeatureVersion1 = 1ULL << 32;
 inline constexpr uint64_t kFeatureInOrder = 1ULL << 35;
 
+/// With any of these, the virtio-net header of a transmitted packet can ask for work.
+inline constexpr uint64_t kTransmitOffloadFeatures =
+    kFeatureHostChecksum | kFeatureHostTso4 | kFeatureHostTso6 | kFeatureHostEcn;
+inline constexpr uint64_t kReceiveOffloadFeatures =
+    kFeatureGuestChecksum | kFeatureGuestTso4 | kFeatureGuestTso6;
+
+inline constexpr uint64_t kProtocolFeatureMultiqueue = 1ULL << 0;
 inline constexpr uint64_t kProtocolFeatureLogFile = 1ULL << 1;
 inline constexpr uint64_t kProtocolFeatureRarp = 1ULL << 2;
 inline constexpr uint64_t kProtocolFeatureReplyAck = 1ULL << 3;
 
-/// Queue indexes, named as the guest sees them.
+/// The queue indexes of the first pair, named as the guest sees them. Further pairs follow it.
 inline constexpr uint32_t kReceiveQueue = 0;
 inline constexpr uint32_t kTransmitQueue = 1;
-inline constexpr uint32_t kQueueCount = 2;
+inline constexpr uint32_t kQueuesPerPair = 2;
+/// A pair has four descriptors, and an ExportedDevice at most 200.
+inline constexpr uint32_t kMaxQueuePairCount = 32;
 inline constexpr uint32_t kMaxQueueSize = 32768;
 
 struct Descriptor {

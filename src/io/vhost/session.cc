@@ -14,11 +14,13 @@ namespace overlay::io::vhost {
 namespace {
 
 // A front end that reconnects keeps the features that it negotiated, so never remove one.
-constexpr uint64_t kOfferedFeatures =
+constexpr uint64_t kBaseFeatures =
     kFeatureMergeableBuffers | kFeatureGuestAnnounce | kFeatureLogAll | kFeatureAnyLayout |
     kFeatureIndirectDescriptors | kFeatureProtocolFeatures | kFeatureVersion1 | kFeatureInOrder;
-constexpr uint64_t kOfferedProtocolFeatures =
+constexpr uint64_t kBaseProtocolFeatures =
     kProtocolFeatureLogFile | kProtocolFeatureRarp | kProtocolFeatureReplyAck;
+constexpr uint64_t kOffloadFeatures =
+    kTransmitOffloadFeatures | kReceiveOffloadFeatures | kFeatureMultiqueue;
 
 uint64_t check_features(uint64_t features, uint64_t offered_features) {
   if ((features & ~offered_features) != 0) {
@@ -48,9 +50,12 @@ common::FileDescriptor check_eventfd(common::FileDescriptor descriptor) {
 
 Session::Session(const state::VhostSession& state, ExportReader& reader)
     : connection_(reader.take_descriptor(state.connection())),
+      offers_offloads_(state.offers_offloads()),
       message_(state.partial_message().begin(), state.partial_message().end()),
-      features_(check_features(state.features(), kOfferedFeatures)),
-      protocol_features_(check_features(state.protocol_features(), kOfferedProtocolFeatures)),
+      features_(check_features(state.features(), get_offered_features())),
+      protocol_features_(
+          check_features(state.protocol_features(), get_offered_protocol_features())),
+      has_pair_count_decreased_(state.has_pair_count_decreased()),
       is_announcement_requested_(state.is_announcement_requested()) {
   for (const uint32_t reference : state.partial_message_descriptors()) {
     message_descriptors_.push_back(reader.take_descriptor(reference));
@@ -79,6 +84,13 @@ void Session::export_state(state::VhostSession& state, ExportWriter& writer) con
   state.set_connection(writer.add_descriptor(connection_));
   state.set_features(features_);
   state.set_protocol_features(protocol_features_);
+  state.set_offers_offloads(offers_offloads_);
+  state.set_has_pair_count_decreased(has_pair_count_decreased_);
+  // QEMU accepts the protocol feature when it connects, and its guest can take the others later.
+  if ((features_ & kOffloadFeatures) != 0 || queues_.size() > kQueuesPerPair ||
+      (protocol_features_ & kProtocolFeatureMultiqueue) != 0) {
+    writer.require_version(3);
+  }
   state.set_is_announcement_requested(is_announcement_requested_);
   state.mutable_partial_message()->assign(message_.begin(), message_.end());
   for (const common::FileDescriptor& descriptor : message_descriptors_) {
@@ -107,12 +119,33 @@ void Session::export_state(state::VhostSession& state, ExportWriter& writer) con
   }
 }
 
+uint64_t Session::get_offered_features() const {
+  return kBaseFeatures | (offers_offloads_ ? kOffloadFeatures : 0);
+}
+
+uint64_t Session::get_offered_protocol_features() const {
+  return kBaseProtocolFeatures | (offers_offloads_ ? kProtocolFeatureMultiqueue : 0);
+}
+
 QueueConfig& Session::get_queue(uint64_t queue_index) {
-  if (queue_index >= kQueueCount) {
-    throw ProtocolError(
-        fmt::format("queue {} does not exist: the device has one queue pair", queue_index));
+  const uint64_t pair_index = queue_index / kQueuesPerPair;
+  if (pair_index >= get_max_pair_count()) {
+    throw ProtocolError(fmt::format("queue {} does not exist: the device's queue pair limit is {}",
+                                    queue_index, get_max_pair_count()));
+  }
+  if (queue_index >= queues_.size()) {
+    queues_.resize((pair_index + 1) * kQueuesPerPair);
   }
   return queues_[queue_index];
+}
+
+uint32_t Session::count_enabled_pairs() const {
+  size_t count = 1;
+  while (count < queues_.size() / kQueuesPerPair &&
+         queues_[count * kQueuesPerPair + kReceiveQueue].enabled) {
+    ++count;
+  }
+  return count;
 }
 
 bool Session::is_queue_running(uint32_t queue_index) const {
@@ -123,6 +156,8 @@ bool Session::is_queue_running(uint32_t queue_index) const {
 void Session::restore_lost_features() {
   if ((features_ & ~kFeatureLogAll) == kFeatureProtocolFeatures) {
     features_ |= Virtqueue::infer_features(memory_, queues_[kReceiveQueue]);
+    // A driver without them leaves the header's fields zero. The receive offloads are optional.
+    features_ |= get_offered_features() & kTransmitOffloadFeatures;
   }
 }
 
@@ -206,23 +241,23 @@ void Session::acknowledge_request(bool is_success) {
 std::optional<uint64_t> Session::apply_request(Request request) {
   switch (request) {
     case Request::kGetFeatures:
-      return kOfferedFeatures;
+      return get_offered_features();
     case Request::kSetFeatures:
-      features_ = check_features(get_payload<uint64_t>(), kOfferedFeatures);
+      features_ = check_features(get_payload<uint64_t>(), get_offered_features());
       break;
     case Request::kGetProtocolFeatures:
-      return kOfferedProtocolFeatures;
+      return get_offered_protocol_features();
     case Request::kSetProtocolFeatures:
-      protocol_features_ = check_features(get_payload<uint64_t>(), kOfferedProtocolFeatures);
+      protocol_features_ = check_features(get_payload<uint64_t>(), get_offered_protocol_features());
       break;
     case Request::kGetQueueCount:
-      return 1;
+      return get_max_pair_count();
     case Request::kSetOwner:
     case Request::kSetLogDescriptor:
     case Request::kSetRingError:
       break;
     case Request::kResetOwner:
-      queues_ = {};
+      queues_ = std::vector<QueueConfig>(kQueuesPerPair);
       break;
     case Request::kSetMemoryTable:
       set_memory_table();
@@ -253,7 +288,7 @@ std::optional<uint64_t> Session::apply_request(Request request) {
       set_ring_descriptor(request);
       break;
     case Request::kSetRingEnable:
-      get_queue(get_payload<RingState>().queue_index).enabled = get_payload<RingState>().value != 0;
+      set_ring_enable();
       break;
     case Request::kSendRarp:
       is_announcement_requested_ = true;
@@ -283,6 +318,14 @@ void Session::set_ring_addresses() {
   queue.used_address = addresses.used_address;
   queue.log_address =
       (addresses.flags & kRingFlagLog) != 0 ? std::optional(addresses.log_address) : std::nullopt;
+}
+
+void Session::set_ring_enable() {
+  const auto [queue_index, value] = get_payload<RingState>();
+  const bool is_enabled = value != 0;
+  if (std::exchange(get_queue(queue_index).enabled, is_enabled) != is_enabled) {
+    has_pair_count_decreased_ = !is_enabled;
+  }
 }
 
 void Session::set_ring_descriptor(Request request) {

@@ -35,7 +35,8 @@ Rings locate_rings(const GuestMemory& memory, const QueueConfig& config) {
   };
   return {
       locate_ring(config.descriptor_address, config.size * sizeof(Descriptor), 16),
-      locate_ring(config.available_address, sizeof(RingHeader) + config.size * sizeof(uint16_t), 2),
+      locate_ring(config.available_address,
+                  sizeof(RingHeader) + (config.size + 1) * sizeof(uint16_t), 2),
       locate_ring(config.used_address, get_used_ring_size(config.size), 4),
   };
 }
@@ -196,10 +197,10 @@ bool Virtqueue::append_buffer(uint64_t address, uint32_t size) {
       return false;
     }
     const uint64_t offset = address - cached_range_.guest_address;
-    const uint32_t segment_size = std::min<uint64_t>(size, cached_range_.size - offset);
-    segments_.push_back({cached_range_.data + offset, segment_size, address});
-    address += segment_size;
-    size -= segment_size;
+    const uint32_t extent_size = std::min<uint64_t>(size, cached_range_.size - offset);
+    extents_.push_back({cached_range_.data + offset, extent_size, address});
+    address += extent_size;
+    size -= extent_size;
   }
   return size == 0;
 }

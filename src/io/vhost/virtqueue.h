@@ -82,12 +82,46 @@ class Virtqueue {
   bool enable_kicks();
   void disable_kicks() { set_used_flags(kSuppressNotifications); }
   void send_interrupt();
+  /// Returns all buffers before `next_index_` to the guest.
+  void publish_used();
 
  protected:
-  struct Segment {
+  /// A contiguous part of a descriptor chain.
+  struct Extent {
     uint8_t* data;
     uint32_t size;
     uint64_t guest_address;
+  };
+
+  /// Walks through the bytes of consecutive extents.
+  class ExtentCursor {
+   public:
+    explicit ExtentCursor(const Extent* first) : extent_(first) {}
+
+    /// Calls `visit(part)` for each Extent of the next `size` bytes, which must exist.
+    void advance(size_t size, auto visit) {
+      while (size != 0) {
+        for (; offset_ == extent_->size; offset_ = 0) {
+          ++extent_;
+        }
+        const uint32_t part_size = std::min<size_t>(size, extent_->size - offset_);
+        visit(Extent{extent_->data + offset_, part_size, extent_->guest_address + offset_});
+        offset_ += part_size;
+        size -= part_size;
+      }
+    }
+    void skip_bytes(size_t size) {
+      advance(size, [](const Extent&) {});
+    }
+    void read_bytes(uint8_t* output, size_t size) {
+      advance(size, [&](const Extent& part) {
+        output = copy_bytes(output, {part.data, part.size});
+      });
+    }
+
+   private:
+    const Extent* extent_;
+    uint32_t offset_ = 0;
   };
 
   /// Reads the guest's index only if fewer than `requested_count` buffers are known to be there.
@@ -147,18 +181,29 @@ class Virtqueue {
     }
   }
 
-  /// Appends the buffers of a descriptor chain to `segments_`, and charges `descriptor_budget`.
+  /// Prefetches the start of the buffer, or of the indirect table, of each of `heads`.
+  template <Access kAccess>
+  void prefetch_buffer_heads(std::span<const uint16_t> heads) {
+    for (const uint16_t head : heads) {
+      if (const uint8_t* data =
+              translate_buffer(load_once(descriptors_[head & index_mask_].address), 1)) {
+        prefetch_line<kAccess>(data);
+      }
+    }
+  }
+
+  /// Appends the buffers of a descriptor chain to `extents_`, and charges `descriptor_budget`.
   /// `direction` is kDescriptorWrite or 0. Returns false if the chain is invalid or over budget.
   bool append_chain(uint16_t head, uint16_t direction, size_t& descriptor_budget);
 
-  /// Returns all buffers before `next_index_` to the guest.
-  void publish_used();
+  void log_used_ring() const;
   /// Ignores further buffers until the front end configures the queue again.
   void mark_corrupt();
 
   const GuestMemory& memory_;
   QueueCounters& counters_;
   const Descriptor* descriptors_;
+  const RingHeader* available_header_;
   const uint16_t* available_;
   UsedElement* used_;
   /// The region of the latest buffer.
@@ -171,7 +216,7 @@ class Virtqueue {
   uint32_t net_header_size_;
   bool is_logging_;
   bool is_corrupt_ = false;
-  std::vector<Segment> segments_;
+  std::vector<Extent> extents_;
 
  private:
   void refresh_available_index();
@@ -181,10 +226,8 @@ class Virtqueue {
     }
   }
   void store_used_flags(uint16_t flags);
-  void log_used_ring() const;
   bool append_buffer(uint64_t address, uint32_t size);
 
-  const RingHeader* available_header_;
   RingHeader* used_header_;
   uint16_t used_flags_ = 0;
   int call_descriptor_;

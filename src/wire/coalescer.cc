@@ -1,16 +1,13 @@
-#include "io/tap/coalescer.h"
+#include "wire/coalescer.h"
 
 #include "wire/ip_size.h"
 
-namespace overlay::io::tap {
+namespace overlay::wire::offload {
 namespace {
 
-using namespace wire::offload;
-using wire::load_big_endian;
-using wire::store_big_endian;
 using Headers = decltype(CoalescedPacket::headers);
 
-constexpr size_t kIpOffset = wire::kEthernetHeaderSize;
+constexpr size_t kIpOffset = kEthernetHeaderSize;
 constexpr size_t kMaxPacketSize = 65535;
 
 struct Layout {
@@ -24,12 +21,10 @@ struct Layout {
 std::optional<Layout> parse_layout(const Headers& headers) {
   const uint8_t* ip = &headers[kIpOffset];
   const auto ether_type = load_big_endian<uint16_t>(ip - 2);
-  const bool is_ipv4 = ether_type == wire::kEtherTypeIpv4 && ip[0] == 0x45 &&
-                       ip[9] == wire::kProtocolTcp &&
-                       (load_big_endian<uint16_t>(ip + 6) & ~wire::kDontFragment) == 0;
-  const bool is_ipv6 =
-      ether_type == wire::kEtherTypeIpv6 && ip[0] >> 4 == 6 && ip[6] == wire::kProtocolTcp;
-  const size_t tcp_offset = kIpOffset + (is_ipv4 ? wire::kIpv4HeaderSize : wire::kIpv6HeaderSize);
+  const bool is_ipv4 = ether_type == kEtherTypeIpv4 && ip[0] == 0x45 && ip[9] == kProtocolTcp &&
+                       (load_big_endian<uint16_t>(ip + 6) & ~kDontFragment) == 0;
+  const bool is_ipv6 = ether_type == kEtherTypeIpv6 && ip[0] >> 4 == 6 && ip[6] == kProtocolTcp;
+  const size_t tcp_offset = kIpOffset + (is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
   const size_t tcp_size = (headers[tcp_offset + kTcpDataOffsetOffset] >> 4) * 4;
   if ((!is_ipv4 && !is_ipv6) || tcp_size < kTcpHeaderSize ||
       headers[tcp_offset + kTcpFlagsOffset] != kTcpAck) {
@@ -38,12 +33,12 @@ std::optional<Layout> parse_layout(const Headers& headers) {
   return Layout{is_ipv4, tcp_offset, tcp_offset + tcp_size};
 }
 
-wire::Checksum sum_pseudo_header(const Headers& headers, const Layout& layout, size_t frame_size) {
+Checksum sum_pseudo_header(const Headers& headers, const Layout& layout, size_t frame_size) {
   // In both IP versions the two addresses end the header.
   const size_t addresses_size = layout.is_ipv4 ? 8 : 32;
-  return wire::Checksum()
+  return Checksum()
       .add_bytes({&headers[layout.tcp_offset - addresses_size], addresses_size})
-      .add_word(wire::kProtocolTcp)
+      .add_word(kProtocolTcp)
       .add_word(frame_size - layout.tcp_offset);
 }
 
@@ -53,7 +48,7 @@ void store_frame_size(Headers& headers, const Layout& layout, size_t frame_size)
 }
 
 /// Checks `frame` against the headers that the next segment must have, and advances them.
-bool match_segment(wire::Bytes frame, const Layout& layout, Headers& expected) {
+bool match_segment(Bytes frame, const Layout& layout, Headers& expected) {
   uint8_t* tcp = &expected[layout.tcp_offset];
   const uint8_t* frame_tcp = &frame[layout.tcp_offset];
   store_frame_size(expected, layout, frame.size());
@@ -78,8 +73,8 @@ bool match_segment(wire::Bytes frame, const Layout& layout, Headers& expected) {
 
 }  // namespace
 
-size_t coalesce_frames(std::span<const wire::Bytes> frames, CoalescedPacket& packet) {
-  const wire::Bytes first = frames[0];
+size_t coalesce_frames(std::span<const Bytes> frames, CoalescedPacket& packet) {
+  const Bytes first = frames[0];
   if (frames.size() < 2 || first.size() <= packet.headers.size()) {
     return 1;
   }
@@ -93,7 +88,7 @@ size_t coalesce_frames(std::span<const wire::Bytes> frames, CoalescedPacket& pac
   Headers expected = packet.headers;
   size_t packet_size = layout->headers_size;
   size_t count = 0;
-  for (const wire::Bytes frame : frames) {
+  for (const Bytes frame : frames) {
     if (frame.size() <= layout->headers_size || frame.size() > first.size() ||
         packet_size + frame.size() - layout->headers_size > kMaxPacketSize ||
         !match_segment(frame, *layout, expected)) {
@@ -120,4 +115,4 @@ size_t coalesce_frames(std::span<const wire::Bytes> frames, CoalescedPacket& pac
   return std::max<size_t>(count, 1);
 }
 
-}  // namespace overlay::io::tap
+}  // namespace overlay::wire::offload

@@ -6,19 +6,19 @@
 #include "wire/headers.h"
 #include "wire/offload_header.h"
 
-namespace overlay::io::tap {
+namespace overlay::wire::offload {
 
 /// The headers of one packet that stands for several frames. Its payload is that of each frame
 /// after its first `offload.header_size` bytes.
 struct CoalescedPacket {
-  static constexpr size_t kMaxHeadersSize = wire::kEthernetHeaderSize + wire::kIpv6HeaderSize + 60;
+  static constexpr size_t kMaxHeadersSize = kEthernetHeaderSize + kIpv6HeaderSize + 60;
 
-  wire::offload::OffloadHeader offload;
+  OffloadHeader offload;
   std::array<uint8_t, kMaxHeadersSize> headers;
 };
 
 /// Returns how many leading `frames` are consecutive segments of one TCP stream, with correct
 /// checksums, such that segmenting `packet` reproduces them. If that is 1, `packet` is unspecified.
-size_t coalesce_frames(std::span<const wire::Bytes> frames, CoalescedPacket& packet);
+size_t coalesce_frames(std::span<const Bytes> frames, CoalescedPacket& packet);
 
-}  // namespace overlay::io::tap
+}  // namespace overlay::wire::offload
