@@ -182,7 +182,11 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
     adoption.set_uses_clsact(record->hook_type == bridge::HookType::kClsact);
   }
   ctl::api::WaitRequest wait;
-  wait.set_revision(client.make_change(request, /*retries_refusal=*/true).revision());
+  const ctl::api::ChangeResponse response = client.make_change(request, /*retries_refusal=*/true);
+  for (const std::string& warning : response.warnings()) {
+    spdlog::warn("{}", warning);
+  }
+  wait.set_revision(response.revision());
   wait.set_skips_absent_hosts(true);
   // Peers need this overlayd to learn which of their large frames it has received.
   wait.set_needs_settled_revision(!is_managed);

@@ -10,5 +10,5 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(overlay-controller ${sources})
 target_link_libraries(overlay-controller PRIVATE
   overlay_credentials overlay_http overlay_inventory overlay_message_json overlay_protocol
-  overlay_certificates overlay_fleet_api overlay_reported_port overlay_store
+  overlay_certificates overlay_fleet_api overlay_policy overlay_reported_port overlay_store
   absl::synchronization absl::time OpenSSL::Crypto PkgConfig::systemd prometheus-cpp::core)

@@ -61,7 +61,7 @@ std::map<std::string, schema::RemoteResult> CommandBroker::run_commands(
   for (const auto& [host_name, command] : commands_by_host) {
     schema::RemoteCommand*& remote = remote_commands_by_content[command.SerializeAsString()];
     // EmptyResults cannot hold the results of the other kinds.
-    if (remote != nullptr && command.has_reachability() &&
+    if (remote != nullptr && (command.has_reachability() || command.has_rules()) &&
         remote->further_host_names_size() < kMaxFurtherHostCount) {
       remote->add_further_host_names(host_name);
     } else {
@@ -211,7 +211,8 @@ void CommandBroker::on_command_result(const std::string& host_name, schema::Comm
   }
   const uint32_t lane_count = command->second.probed_lane_count;
   const uint64_t first_id = command->second.first_id;
-  if (id != first_id && result.error().empty() && result.reachability().ByteSizeLong() == 0) {
+  if (id != first_id && result.error().empty() && result.reachability().ByteSizeLong() == 0 &&
+      result.rules().ByteSizeLong() == 0) {
     schema::EmptyResults& results = empty_results_[first_id];
     results.add_id_offsets(id - first_id);
     forwarded_commands_.erase(command);
@@ -225,6 +226,7 @@ void CommandBroker::on_command_result(const std::string& host_name, schema::Comm
     *remote.add_probes() = summarize_probe(peer, lane_count);
   }
   *remote.mutable_reachability() = std::move(*result.mutable_reachability());
+  *remote.mutable_rules() = std::move(*result.mutable_rules());
   *remote.mutable_trace() = std::move(*result.mutable_trace());
   if (const size_t size = remote.ByteSizeLong(); size > store::kMaxValueSize / 2) {
     remote.Clear();

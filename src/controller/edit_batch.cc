@@ -39,8 +39,8 @@ const std::string* find_edited_vm(const api::ChangeRequest& request) {
     return &edit.set_tags().name();
   }
   const schema::InventorySpec& added = edit.add();
-  const bool adds_one_vm =
-      added.vms_size() == 1 && added.hosts().empty() && added.networks().empty();
+  const bool adds_one_vm = added.vms_size() == 1 && added.hosts().empty() &&
+                           added.networks().empty() && added.tag_names().empty();
   return adds_one_vm ? &added.vms(0).vm().name() : nullptr;
 }
 

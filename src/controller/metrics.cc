@@ -49,6 +49,13 @@ void add_fleet_metrics(const api::FleetStatus& status, MetricSet& metrics) {
     metrics.add_sample("rollout_state", "1 for the state of the rollout in waves",
                        status.rollout().state() == state, {{"state", state}});
   }
+  for (const std::string& cause : std::vector<std::string>{"unmanaged", "old_release"}) {
+    const auto warning = std::ranges::find(status.rule_warnings(), cause, &api::RuleWarning::cause);
+    metrics.add_sample("hosts_with_unenforced_rules",
+                       "Hosts that do not enforce some rules as they are written, up to 1,000",
+                       warning != status.rule_warnings().end() ? warning->hosts_size() : 0,
+                       {{"cause", cause}});
+  }
   std::map<std::string, size_t> host_counts = {{"unconfirmed", 0}, {"unmanaged", 0}};
   for (const protocol::StageInfo& stage : protocol::kStageInfo) {
     host_counts[std::string(stage.name)];

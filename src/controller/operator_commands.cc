@@ -9,10 +9,12 @@
 #include "controller/restore/restore.h"
 #include "controller/rollout/exempt_hosts.h"
 #include "controller/rollout/waves.h"
+#include "controller/rules/enforcement.h"
 #include "controller/stale_export.h"
 #include "controller/transport/loss_repair_hosts.h"
 #include "controller/transport/mtu_check.h"
 #include "inventory/edit.h"
+#include "inventory/rules.h"
 #include "inventory/validation.h"
 
 namespace overlay::controller {
@@ -68,7 +70,11 @@ inventory::AddressSet find_edited_hosts(const inventory::Inventory& inventory,
     *rewrite.add_networks() = inventory.find_network(edit.set_loss_repair().name())->network;
   } else if (edit.has_set_policy()) {
     *rewrite.add_networks() = inventory.find_network(edit.set_policy().name())->network;
-  } else if (edit.has_add()) {
+  } else if (edit.has_add_rule() || edit.has_remove_rule()) {
+    const std::string& name =
+        edit.has_add_rule() ? edit.add_rule().network() : edit.remove_rule().network();
+    *rewrite.add_networks() = inventory.find_network(name)->network;
+  } else if (edit.has_add() || edit.has_remove_tag_name()) {
     *rewrite.mutable_hosts() = edit.add().hosts();
     *rewrite.mutable_networks() = edit.add().networks();
     for (const schema::VmSpec& spec : edit.add().vms()) {
@@ -380,7 +386,9 @@ class CommandHandler {
       if (edit.forces_moves() && !edit.move_vm().is_cold()) {
         check_cancellations(state_.inventory, presence_, change);
       }
+      check_rule_support(state_, change);
       require_acceptance(check_change_mtu(state_, change));
+      add_rule_warnings(edit, change);
       for (std::string& warning : list_loss_repair_warnings(state_, change)) {
         response_.add_warnings(std::move(warning));
       }
@@ -410,6 +418,18 @@ class CommandHandler {
     response_.set_revision(change.revision());
     decision_.lost_revision = 0;
     *decision_.change.mutable_inventory() = std::move(change);
+  }
+
+  void add_rule_warnings(const schema::InventoryEdit& edit, const schema::InventoryChange& change) {
+    if (edit.has_add_rule()) {
+      for (std::string& pitfall : inventory::list_rule_pitfalls(
+               change.networks(0), edit.add_rule().rule(), state_.inventory.get_tag_names())) {
+        response_.add_warnings(std::move(pitfall));
+      }
+    }
+    for (const api::RuleWarning& warning : list_rule_warnings(state_, change)) {
+      response_.add_warnings(warning.summary());
+    }
   }
 
   void require_legacy_for_hand_back(const schema::Host& host) {

@@ -11,6 +11,7 @@
 #include "controller/restore/recovery_evidence.h"
 #include "controller/restore/restore.h"
 #include "controller/rollout/preflight.h"
+#include "controller/rules/rule_reports.h"
 #include "controller/status.h"
 #include "controller/trace.h"
 #include "inventory/edit.h"
@@ -386,6 +387,33 @@ grpc::Status OperatorService::Trace(grpc::ServerContext* context, const api::Tra
   return serve_call(*context, [&](const std::string&) {
     replica_.synchronize();
     *response = run_trace(replica_, *request);
+  });
+}
+
+grpc::Status OperatorService::ListTagNames(grpc::ServerContext* context,
+                                           const api::TagNamesRequest*,
+                                           api::TagNameList* response) {
+  return serve_call(*context, [&](const std::string&) {
+    replica_.synchronize();
+    *response->mutable_tag_names() = replica_.read_state(
+        [](const FleetState& state) { return state.inventory.get_tag_names().make_list(); });
+  });
+}
+
+grpc::Status OperatorService::ListRules(grpc::ServerContext* context,
+                                        const api::RulesRequest* request, api::RuleList* response) {
+  return serve_call(*context, [&](const std::string&) {
+    replica_.synchronize();
+    *response = list_rules(replica_, *request);
+  });
+}
+
+grpc::Status OperatorService::ListDeniedFrames(grpc::ServerContext* context,
+                                               const api::DeniedFramesRequest* request,
+                                               api::DeniedFrameList* response) {
+  return serve_call(*context, [&](const std::string&) {
+    replica_.synchronize();
+    *response = list_denied_frames(replica_, *request);
   });
 }
 

@@ -27,6 +27,13 @@ class OperatorService : public api::OperatorApi::Service {
                             api::PreflightReport* response) override;
   grpc::Status Trace(grpc::ServerContext* context, const api::TraceRequest* request,
                      api::TraceResponse* response) override;
+  grpc::Status ListTagNames(grpc::ServerContext* context, const api::TagNamesRequest* request,
+                            api::TagNameList* response) override;
+  grpc::Status ListRules(grpc::ServerContext* context, const api::RulesRequest* request,
+                         api::RuleList* response) override;
+  grpc::Status ListDeniedFrames(grpc::ServerContext* context,
+                                const api::DeniedFramesRequest* request,
+                                api::DeniedFrameList* response) override;
 
  private:
   Replica& replica_;

@@ -8,6 +8,7 @@
 #include "controller/migration/move_admission.h"
 #include "controller/migration/relay_driver.h"
 #include "controller/rollout/waves.h"
+#include "controller/rules/enforcement.h"
 #include "controller/transport/path_evidence.h"
 #include "inventory/vxlan_port.h"
 #include "protocol/migration/move_steps.h"
@@ -457,6 +458,9 @@ api::FleetStatus make_status(const Replica& replica,
   api::FleetStatus status;
   PathEvidence evidence = replica.read_state([&](const FleetState& state) {
     status = describe_state(state, *directory.get_presence(), directory.get_path_check());
+    for (api::RuleWarning& warning : list_rule_warnings(state, /*vni=*/0)) {
+      *status.add_rule_warnings() = std::move(warning);
+    }
     if (on_state) {
       on_state(state);
     }

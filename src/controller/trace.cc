@@ -1,14 +1,9 @@
 #include "controller/trace.h"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
-#include <net/ethernet.h>
-#include <netinet/ip.h>
-#include <netinet/ip6.h>
 
+#include "controller/rules/traced_flow.h"
 #include "controller/transport/path_evidence.h"
-#include "datapath/policy.h"
-#include "inventory/edit.h"
 #include "inventory/mtu.h"
 #include "inventory/request_error.h"
 
@@ -18,63 +13,19 @@ namespace {
 using inventory::RequestError;
 
 constexpr auto kTraceTimeout = std::chrono::seconds(8);
-/// IEEE 802's first local experimental EtherType.
-constexpr uint16_t kNonIpEtherType = 0x88B5;
-constexpr size_t kMinFrameSize = 60;
-
-void append_big_endian(std::string& frame, uint64_t value, int byte_count) {
-  for (int shift = (byte_count - 1) * 8; shift >= 0; shift -= 8) {
-    frame.push_back(static_cast<char>(value >> shift));
-  }
-}
-
-template <typename Header>
-void append_ip_header(std::string& frame, uint16_t ether_type, const Header& header) {
-  append_big_endian(frame, ether_type, 2);
-  frame.append(reinterpret_cast<const char*>(&header), sizeof(header));
-}
-
-std::span<const uint32_t> get_tags(const schema::Vm& vm) {
-  return {vm.tags().data(), static_cast<size_t>(vm.tags_size())};
-}
-
-/// An IP header without a payload if both VMs have an address of one family, else a non-IP frame.
-std::string build_frame(const schema::Vm& source, const schema::Vm& destination, bool& is_non_ip) {
-  std::string frame;
-  append_big_endian(frame, destination.mac(), ETH_ALEN);
-  append_big_endian(frame, source.mac(), ETH_ALEN);
-  const auto parse_addresses = [&](int family, void* source_address, void* destination_address) {
-    return ::inet_pton(family, source.ip().c_str(), source_address) == 1 &&
-           ::inet_pton(family, destination.ip().c_str(), destination_address) == 1;
-  };
-  is_non_ip = false;
-  if (iphdr ipv4 = {}; parse_addresses(AF_INET, &ipv4.saddr, &ipv4.daddr)) {
-    ipv4.version = 4;
-    ipv4.ihl = sizeof(ipv4) / 4;
-    ipv4.tot_len = htons(sizeof(ipv4));
-    ipv4.ttl = IPDEFTTL;
-    ipv4.protocol = IPPROTO_NONE;
-    append_ip_header(frame, ETHERTYPE_IP, ipv4);
-  } else if (ip6_hdr ipv6 = {}; parse_addresses(AF_INET6, &ipv6.ip6_src, &ipv6.ip6_dst)) {
-    ipv6.ip6_vfc = 6 << 4;
-    ipv6.ip6_nxt = IPPROTO_NONE;
-    ipv6.ip6_hlim = IPDEFTTL;
-    append_ip_header(frame, ETHERTYPE_IPV6, ipv6);
-  } else {
-    is_non_ip = true;
-    append_big_endian(frame, kNonIpEtherType, 2);
-  }
-  frame.resize(std::max(frame.size(), kMinFrameSize));
-  return frame;
-}
+constexpr const char* kDeniedVerdict = "drop_policy";
 
 /// `tag_count` is the number of tags that a frame of the largest size carries.
 void add_report(const schema::TraceReport& report, size_t tag_count, bool has_loss_repair,
                 api::TraceResponse& response) {
   const std::string remote_delivery = report.peer().is_unreachable() ? "unreachable" : "forwarded";
   const std::string delivery = report.is_local() ? "local" : remote_delivery;
-  response.set_verdict(report.drop_reason().empty() ? delivery : report.drop_reason());
-  response.set_is_allowed_by_policy(report.is_allowed_by_policy());
+  // The receiving host applies the rules, so the source host's opinion does not count.
+  if (!report.drop_reason().empty() && report.drop_reason() != kDeniedVerdict) {
+    response.set_verdict(report.drop_reason());
+  } else {
+    response.set_verdict(response.is_allowed_by_policy() ? delivery : kDeniedVerdict);
+  }
   response.set_lane(report.lane());
   response.set_outer_source_port(report.outer_source_port());
   response.set_round_trip_us(report.peer().round_trip_us());
@@ -121,8 +72,11 @@ api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request)
   bool has_loss_repair = false;
   bool is_destination_managed = false;
   replica.read_state([&](const FleetState& state) {
-    const schema::Vm& source = inventory::get_vm(state.inventory, request.source_vm());
-    const schema::Vm& destination = inventory::get_vm(state.inventory, request.destination_vm());
+    const TracedFlow flow(state, request);
+    const schema::Vm& source = flow.get_source();
+    const schema::Vm& destination = flow.get_destination();
+    response.set_source_vm(source.name());
+    response.set_destination_vm(destination.name());
     const schema::Network& network = state.inventory.find_network(source.vni())->network;
     response.set_network(network.name());
     response.set_vni(network.vni());
@@ -134,24 +88,18 @@ api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request)
     if (source.vni() != destination.vni()) {
       return response.set_verdict("different_networks");
     }
-    response.set_are_replies_denied(
-        !datapath::Policy(network).allows(get_tags(destination), get_tags(source)));
+    flow.judge_packets(response);
     if (state.inventory.find_host(source.host_address())->host.unmanaged()) {
-      // Its kernel has no lanes to report, and applies no rules.
-      response.set_is_allowed_by_policy(
-          !is_destination_managed ||
-          datapath::Policy(network).allows(get_tags(source), get_tags(destination)));
-      response.set_are_replies_denied(is_destination_managed && response.are_replies_denied());
+      // Its kernel has no lanes to report.
       return response.set_verdict(response.is_allowed_by_policy() ? "source_host_unmanaged"
-                                                                  : "drop_policy");
+                                                                  : kDeniedVerdict);
     }
     tag_count = network.omit_tags_to_fit() ? 0 : source.tags_size();
     has_loss_repair = network.loss_repair();
-    bool is_non_ip = false;
     command.mutable_trace()->mutable_source()->set_vni(source.vni());
     command.mutable_trace()->mutable_source()->set_mac(source.mac());
-    command.mutable_trace()->set_frame(build_frame(source, destination, is_non_ip));
-    response.set_is_non_ip(is_non_ip);
+    command.mutable_trace()->set_frame(flow.build_frame());
+    response.set_is_non_ip(!flow.is_ip());
   });
   if (!command.has_trace()) {
     return response;
@@ -172,7 +120,7 @@ api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request)
   if (response.verdict() == "forwarded" && is_destination_managed) {
     const std::string fault =
         find_destination_fault(*replica.get_directory().get_presence(), response.destination_host(),
-                               request.destination_vm());
+                               response.destination_vm());
     response.set_verdict(fault.empty() ? response.verdict() : fault);
   }
   return response;

@@ -143,6 +143,8 @@ int CommandContext::run_selected_command() {
     return 0;
   } catch (const WaitError& error) {
     return report_error(error.what(), kExitNotInEffect);
+  } catch (const std::invalid_argument& error) {
+    return report_error(error.what(), common::kExitInvalidInput);
   } catch (const inventory::RequestError& error) {
     const bool is_invalid = error.get_kind() == inventory::RequestError::kInvalid;
     return report_error(error.what(), is_invalid ? common::kExitInvalidInput : kExitRefused);
@@ -154,6 +156,9 @@ int CommandContext::run_selected_command() {
     switch (status.error_code()) {
       case grpc::INVALID_ARGUMENT:
         return report_error(location + error.what(), common::kExitInvalidInput);
+      case grpc::UNIMPLEMENTED:
+        return report_error("the controller lacks this feature; upgrade it to " OVERLAY_VERSION,
+                            kExitRefused);
       case grpc::FAILED_PRECONDITION:
       case grpc::ABORTED:
       case grpc::PERMISSION_DENIED:

@@ -1,7 +1,5 @@
 // The commands that read or edit the inventory.
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 
 #include <nlohmann/json.hpp>
 
@@ -11,6 +9,7 @@
 #include "ctl/command_context.h"
 #include "ctl/credentials.h"
 #include "ctl/fleet_commands.h"
+#include "ctl/rule_commands.h"
 #include "inventory/inventory_file.h"
 #include "inventory/validation.h"
 
@@ -39,6 +38,8 @@ struct Arguments {
   uint32_t vni = 0;
   std::string default_verdict;
   std::vector<std::string> rules;
+  std::optional<bool> is_stateful;
+  std::optional<bool> is_audited;
   std::optional<bool> omits_tags_to_fit;
   std::optional<bool> has_loss_repair;
   bool with_vms = false;
@@ -61,50 +62,6 @@ struct Arguments {
   bool allows_stale = false;
   CredentialsRequest credentials;
 };
-
-uint32_t parse_tag(const std::string& text) {
-  uint32_t tag = 0;
-  if (text.starts_with("0x") ? !absl::SimpleHexAtoi(text, &tag) : !absl::SimpleAtoi(text, &tag)) {
-    throw InputError(fmt::format("tag '{}' is not an integer from 0 to 4294967295", text));
-  }
-  return tag;
-}
-
-schema::Rule parse_rule(const std::string& text) {
-  const std::vector<std::string> fields = absl::StrSplit(absl::AsciiStrToLower(text), ':');
-  if (fields.size() != 3 || (fields[0] != "allow" && fields[0] != "deny")) {
-    throw InputError(fmt::format("rule '{}' is not allow|deny:SOURCE_TAG:DESTINATION_TAG", text));
-  }
-  schema::Rule rule;
-  rule.set_allow(fields[0] == "allow");
-  if (fields[1] != "any") {
-    rule.set_source_tag(parse_tag(fields[1]));
-  }
-  if (fields[2] != "any") {
-    rule.set_destination_tag(parse_tag(fields[2]));
-  }
-  return rule;
-}
-
-schema::InventoryEdit::SetPolicy::RuleList parse_rules(const std::vector<std::string>& texts) {
-  schema::InventoryEdit::SetPolicy::RuleList list;
-  for (const std::string& text : texts) {
-    if (texts.size() > 1 || absl::AsciiStrToLower(text) != "none") {
-      *list.add_rules() = parse_rule(text);
-    }
-  }
-  return list;
-}
-
-schema::InventoryEdit::SetPolicy::TagList parse_tags(const std::vector<std::string>& texts) {
-  schema::InventoryEdit::SetPolicy::TagList list;
-  for (const std::string& text : texts) {
-    if (texts.size() > 1 || absl::AsciiStrToLower(text) != "none") {
-      list.add_tags(parse_tag(text));
-    }
-  }
-  return list;
-}
 
 template <typename Value>
 Value require_value(const std::optional<Value>& value, const std::string& text,
@@ -293,16 +250,20 @@ class InventoryCommands {
 
   void add_network_commands(CLI::App& app) {
     CLI::App& group = CommandContext::add_group(app, "network", "Edit one network");
-    CLI::App& add =
-        add_edit(group, "add", "Add a network", [](const Arguments& arguments, auto& edit) {
+    CLI::App& add = add_edit(
+        group, "add", "Add a network",
+        [&context = context_](const Arguments& arguments, auto& edit) {
           schema::Network& network = *edit.mutable_add()->add_networks();
           network.set_name(arguments.name);
           network.set_vni(arguments.vni);
           network.set_default_deny(arguments.default_verdict == "deny");
           network.set_omit_tags_to_fit(arguments.omits_tags_to_fit.value_or(false));
           network.set_loss_repair(arguments.has_loss_repair.value_or(false));
-          *network.mutable_rules() = parse_rules(arguments.rules).rules();
-          *network.mutable_default_tags() = parse_tags(arguments.default_tags).tags();
+          network.set_stateful(arguments.is_stateful.value_or(false));
+          network.set_audit(arguments.is_audited.value_or(false));
+          RuleParser parser(context);
+          *network.mutable_rules() = parser.parse_rules(arguments.rules).rules();
+          *network.mutable_default_tags() = parser.parse_tags(arguments.default_tags).tags();
           network.set_accepts_libvirt_tags(arguments.accepts_libvirt_tags.value_or(false));
         });
     add.add_option("--vni", arguments_->vni, "Virtual network identifier")->required();
@@ -311,8 +272,16 @@ class InventoryCommands {
     add_optional_flag(add, "--omit-tags-to-fit", arguments_->omits_tags_to_fit, omit_help);
     const std::string repair_help = "In Geneve, send again the frames that the underlay drops";
     add_optional_flag(add, "--loss-repair", arguments_->has_loss_repair, repair_help);
+    const std::string stateful_help =
+        "Admit replies, related ICMP errors, ARP, neighbor discovery and DHCP";
+    add_optional_flag(add, "--stateful", arguments_->is_stateful, stateful_help);
+    const std::string audit_help = "Count and log what the rules deny, but deliver it";
+    add_optional_flag(add, "--audit", arguments_->is_audited, audit_help);
 
-    CLI::App& set = add_edit(group, "set", "Change a network's setting", fill_network_setting);
+    CLI::App& set = add_edit(group, "set", "Change a network's setting",
+                             std::bind_front(fill_network_setting, std::ref(context_)));
+    set.add_option("--stateful", arguments_->is_stateful, stateful_help);
+    set.add_option("--audit", arguments_->is_audited, audit_help);
     set.add_option("--omit-tags-to-fit", arguments_->omits_tags_to_fit, omit_help);
     set.add_option("--loss-repair", arguments_->has_loss_repair, repair_help);
     add_policy_options(set);
@@ -326,31 +295,31 @@ class InventoryCommands {
 
   void add_vm_commands(CLI::App& app) {
     CLI::App& group = CommandContext::add_group(app, "vm", "Edit one VM");
-    CLI::App& add = add_edit(group, "add", "Add a VM", [](const Arguments& arguments, auto& edit) {
-      schema::VmSpec& spec = *edit.mutable_add()->add_vms();
-      spec.set_network(arguments.network);
-      spec.set_host(arguments.host);
-      schema::Vm& vm = *spec.mutable_vm();
-      vm.set_name(arguments.name);
-      vm.set_mac(require_value(common::parse_mac(arguments.mac), arguments.mac, "a MAC address"));
-      for (const std::string& tag : arguments.tags) {
-        vm.add_tags(parse_tag(tag));
-      }
-      vm.set_port_type(static_cast<schema::PortType>(
-          std::ranges::find(inventory::kPortTypeNames, arguments.port_type) -
-          inventory::kPortTypeNames.begin()));
-      vm.set_interface(arguments.interface);
-      vm.set_guest_mtu(arguments.guest_mtu);
-      vm.set_ip(arguments.ip);
-      vm.set_rate_limit_mbit(arguments.rate_limit_mbit.value_or(0));
-      vm.set_broadcast_limit_fps(arguments.broadcast_limit_fps.value_or(0));
-      *vm.mutable_extra_macs() = parse_macs(arguments.extra_macs).macs();
-      vm.set_is_gateway(arguments.is_gateway.value_or(false));
-    });
+    CLI::App& add = add_edit(
+        group, "add", "Add a VM", [&context = context_](const Arguments& arguments, auto& edit) {
+          schema::VmSpec& spec = *edit.mutable_add()->add_vms();
+          spec.set_network(arguments.network);
+          spec.set_host(arguments.host);
+          schema::Vm& vm = *spec.mutable_vm();
+          vm.set_name(arguments.name);
+          vm.set_mac(
+              require_value(common::parse_mac(arguments.mac), arguments.mac, "a MAC address"));
+          *vm.mutable_tags() = RuleParser(context).parse_tags(arguments.tags).tags();
+          vm.set_port_type(static_cast<schema::PortType>(
+              std::ranges::find(inventory::kPortTypeNames, arguments.port_type) -
+              inventory::kPortTypeNames.begin()));
+          vm.set_interface(arguments.interface);
+          vm.set_guest_mtu(arguments.guest_mtu);
+          vm.set_ip(arguments.ip);
+          vm.set_rate_limit_mbit(arguments.rate_limit_mbit.value_or(0));
+          vm.set_broadcast_limit_fps(arguments.broadcast_limit_fps.value_or(0));
+          *vm.mutable_extra_macs() = parse_macs(arguments.extra_macs).macs();
+          vm.set_is_gateway(arguments.is_gateway.value_or(false));
+        });
     add.add_option("--network", arguments_->network, "Network name")->required();
     add.add_option("--host", arguments_->host, "Host name")->required();
     add.add_option("--mac", arguments_->mac, "MAC address")->required();
-    add_list_option(add, "--tags", arguments_->tags, "At most 15 tags");
+    add_list_option(add, "--tags", arguments_->tags, "At most 15 tags, as names or numbers");
     add.add_option("--port", arguments_->port_type, "Port type")
         ->transform(CLI::IsMember(std::vector<std::string>(inventory::kPortTypeNames.begin(),
                                                            inventory::kPortTypeNames.end()),
@@ -363,13 +332,12 @@ class InventoryCommands {
     add_vm_options(add_edit(group, "set", "Change a VM's settings", fill_vm_options));
 
     add_edit(group, "set-tags", "Replace a VM's tags",
-             [](const Arguments& arguments, auto& edit) {
+             [&context = context_](const Arguments& arguments, auto& edit) {
                edit.mutable_set_tags()->set_name(arguments.name);
-               for (const std::string& tag : arguments.tags) {
-                 edit.mutable_set_tags()->add_tags(parse_tag(tag));
-               }
+               *edit.mutable_set_tags()->mutable_tags() =
+                   RuleParser(context).parse_tags(arguments.tags).tags();
              })
-        .add_option("tags", arguments_->tags, "At most 15 tags")
+        .add_option("tags", arguments_->tags, "At most 15 tags, as names or numbers")
         ->delimiter(',');
     CLI::App& move = add_edit(group, "move", "Authorize a VM's move to another host",
                               [](const Arguments& arguments, auto& edit) {
@@ -392,8 +360,8 @@ class InventoryCommands {
     command.add_option("--default", arguments_->default_verdict, "Verdict if no rule matches")
         ->transform(CLI::IsMember({"allow", "deny"}, CLI::ignore_case));
     add_list_option(command, "--rule", arguments_->rules,
-                    "All rules, each allow|deny:SOURCE_TAG:DESTINATION_TAG, where a tag may be "
-                    "'any'; or 'none'");
+                    "All rules, each allow|deny:SOURCE_TAG:DESTINATION_TAG[:PROTOCOL[:PORT]], "
+                    "where a tag may be 'any'; or 'none'");
     add_list_option(command, "--default-tags", arguments_->default_tags,
                     "The tags of a reported VM that has none of its own, or 'none'");
     command.add_option("--libvirt-tags", arguments_->accepts_libvirt_tags,
@@ -410,16 +378,17 @@ class InventoryCommands {
     flag.set_value(arguments.is_exempt.value_or(false) || arguments.reports_ports.value_or(false));
   }
 
-  static void fill_network_setting(const Arguments& arguments, schema::InventoryEdit& edit) {
+  static void fill_network_setting(CommandContext& context, const Arguments& arguments,
+                                   schema::InventoryEdit& edit) {
     const std::array is_given = {
         !arguments.rules.empty() || !arguments.default_verdict.empty() ||
-            !arguments.default_tags.empty() || arguments.accepts_libvirt_tags.has_value(),
+            !arguments.default_tags.empty() || arguments.accepts_libvirt_tags.has_value() ||
+            arguments.is_stateful.has_value() || arguments.is_audited.has_value(),
         arguments.omits_tags_to_fit.has_value(), arguments.has_loss_repair.has_value()};
     if (std::ranges::count(is_given, true) != 1) {
       throw InputError(
-          "network set needs either any of --rule, --default, --default-tags and --libvirt-tags, "
-          "or "
-          "--omit-tags-to-fit, or --loss-repair");
+          "network set needs either any of --rule, --default, --stateful, --audit, --default-tags "
+          "and --libvirt-tags, or --omit-tags-to-fit, or --loss-repair");
     }
     if (!is_given[0]) {
       auto& flag = arguments.has_loss_repair ? *edit.mutable_set_loss_repair()
@@ -431,14 +400,21 @@ class InventoryCommands {
     }
     schema::InventoryEdit::SetPolicy& policy = *edit.mutable_set_policy();
     policy.set_name(arguments.name);
+    RuleParser parser(context);
+    if (arguments.is_stateful) {
+      policy.set_stateful(*arguments.is_stateful);
+    }
+    if (arguments.is_audited) {
+      policy.set_audit(*arguments.is_audited);
+    }
     if (!arguments.rules.empty()) {
-      *policy.mutable_rules() = parse_rules(arguments.rules);
+      *policy.mutable_rules() = parser.parse_rules(arguments.rules);
     }
     if (!arguments.default_verdict.empty()) {
       policy.set_default_deny(arguments.default_verdict == "deny");
     }
     if (!arguments.default_tags.empty()) {
-      *policy.mutable_default_tags() = parse_tags(arguments.default_tags);
+      *policy.mutable_default_tags() = parser.parse_tags(arguments.default_tags);
     }
     if (arguments.accepts_libvirt_tags) {
       policy.set_accepts_libvirt_tags(*arguments.accepts_libvirt_tags);
@@ -503,6 +479,8 @@ void add_inventory_commands(CLI::App& app, CommandContext& context) {
   commands.add_host_commands(app);
   commands.add_network_commands(app);
   commands.add_vm_commands(app);
+  add_rule_commands(app, context);
+  add_tag_commands(app, context);
 }
 
 }  // namespace overlay::ctl

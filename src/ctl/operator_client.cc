@@ -8,6 +8,7 @@
 #include "common/credentials.h"
 #include "controller/identity.h"
 #include "inventory/inventory_size.h"
+#include "schema/rule.h"
 
 namespace overlay::ctl {
 namespace {
@@ -34,6 +35,11 @@ std::string describe_blockers(const api::WaitResponse& response) {
     text += fmt::format("\n  and {} more hosts", response.blockers_size() - kMaxListedBlockerCount);
   }
   return text;
+}
+
+bool has_connection_rules(const schema::InventorySpec& spec) {
+  return !spec.tag_names().empty() ||
+         std::ranges::any_of(spec.networks(), schema::has_connection_rules);
 }
 
 }  // namespace
@@ -207,6 +213,11 @@ api::ChangeResponse OperatorClient::make_change(api::ChangeRequest request, bool
   const Clock::duration timeout = request.edit().has_replace() || request.has_confirm_store()
                                       ? kLongCallTimeout
                                       : kShortCallTimeout;
+  if (has_connection_rules(request.edit().add()) ||
+      has_connection_rules(request.edit().replace())) {
+    // Fails on a controller of release 0.4.0, which would drop the names and check no host.
+    list_tag_names();
+  }
   if (request.edit().has_replace()) {
     call(&Stub::CheckCapacity, inventory::measure_inventory(request.edit().replace()),
          kShortCallTimeout);
@@ -293,6 +304,18 @@ api::PreflightReport OperatorClient::run_preflight(const api::PreflightRequest& 
 
 api::TraceResponse OperatorClient::trace(const api::TraceRequest& request) {
   return call(&Stub::Trace, request, 2 * kShortCallTimeout);
+}
+
+api::TagNameList OperatorClient::list_tag_names() {
+  return call(&Stub::ListTagNames, api::TagNamesRequest(), kShortCallTimeout);
+}
+
+api::RuleList OperatorClient::list_rules(const api::RulesRequest& request) {
+  return call(&Stub::ListRules, request, 2 * kShortCallTimeout);
+}
+
+api::DeniedFrameList OperatorClient::list_denied_frames(const api::DeniedFramesRequest& request) {
+  return call(&Stub::ListDeniedFrames, request, 2 * kShortCallTimeout);
 }
 
 }  // namespace overlay::ctl

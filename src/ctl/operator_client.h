@@ -70,6 +70,9 @@ class OperatorClient {
   api::AuditLog get_audit_log(uint32_t limit);
   api::PreflightReport run_preflight(const api::PreflightRequest& request);
   api::TraceResponse trace(const api::TraceRequest& request);
+  api::TagNameList list_tag_names();
+  api::RuleList list_rules(const api::RulesRequest& request);
+  api::DeniedFrameList list_denied_frames(const api::DeniedFramesRequest& request);
 
   /// Starts the timeout again.
   void reset_deadline();

@@ -7,6 +7,7 @@
 #include "common/file.h"
 #include "ctl/command_context.h"
 #include "ctl/text_output.h"
+#include "schema/rule_text.h"
 
 namespace overlay::ctl {
 namespace {
@@ -19,8 +20,11 @@ struct Arguments {
   uint64_t revision = 0;
   bool needs_moves = false;
   bool is_connected_only = false;
-  std::string source_vm;
-  std::string destination_vm;
+  api::TraceRequest trace;
+  std::string protocol;
+  uint16_t source_port = 0;
+  uint16_t destination_port = 0;
+  std::string icmp_type;
   uint32_t limit = 100;
 };
 
@@ -63,6 +67,41 @@ void wait_for_fleet(CommandContext& context, const Arguments& arguments) {
   context.print_result(response, "");
 }
 
+void print_trace(CommandContext& context, const Arguments& arguments) {
+  api::TraceRequest request = arguments.trace;
+  request.set_source_port(arguments.source_port);
+  request.set_destination_port(arguments.destination_port);
+  if (!arguments.protocol.empty()) {
+    request.set_protocol(schema::parse_protocol(arguments.protocol));
+  }
+  if (!arguments.icmp_type.empty()) {
+    request.set_icmp_type(schema::parse_icmp_type(request.protocol(), arguments.icmp_type));
+  }
+  const api::TraceResponse response = context.get_client().trace(request);
+  context.print_result(response, format_trace(response));
+}
+
+void add_trace_command(CLI::App& app, CommandContext& context,
+                       const std::shared_ptr<Arguments>& arguments) {
+  CLI::App& trace = context.add_command(
+      app, "trace", "Show how a packet travels from one VM to another, and which rule decides",
+      [&context, arguments] { print_trace(context, *arguments); });
+  api::TraceRequest& request = arguments->trace;
+  trace.add_option("source", *request.mutable_source_vm(), "Source VM, or its IP address")
+      ->required();
+  trace
+      .add_option("destination", *request.mutable_destination_vm(),
+                  "Destination VM, or its IP address")
+      ->required();
+  trace.add_option("--network", *request.mutable_network(), "The network that has the addresses");
+  trace.add_option("--source-ip", *request.mutable_source_ip(), "Default: the VM's 'ip'");
+  trace.add_option("--destination-ip", *request.mutable_destination_ip(), "Default: the VM's 'ip'");
+  trace.add_option("--protocol", arguments->protocol, "tcp, udp, sctp, icmp, icmpv6 or a number");
+  trace.add_option("--port", arguments->destination_port, "Destination port");
+  trace.add_option("--source-port", arguments->source_port, "Default: 49152");
+  trace.add_option("--icmp-type", arguments->icmp_type, "Default: echo-request");
+}
+
 }  // namespace
 
 void add_read_commands(CLI::App& app, CommandContext& context) {
@@ -81,16 +120,7 @@ void add_read_commands(CLI::App& app, CommandContext& context) {
   wait.add_flag("--moves", arguments->needs_moves, "Also wait until no VM is moving");
   wait.add_flag("--connected", arguments->is_connected_only, "Ignore absent hosts and stages");
 
-  CLI::App& trace = context.add_command(
-      app, "trace", "Show how a frame travels from one VM to another", [&context, arguments] {
-        api::TraceRequest request;
-        request.set_source_vm(arguments->source_vm);
-        request.set_destination_vm(arguments->destination_vm);
-        const api::TraceResponse response = context.get_client().trace(request);
-        context.print_result(response, format_trace(response));
-      });
-  trace.add_option("source", arguments->source_vm, "Source VM")->required();
-  trace.add_option("destination", arguments->destination_vm, "Destination VM")->required();
+  add_trace_command(app, context, arguments);
 
   context
       .add_command(app, "audit", "Show the latest decisions, oldest first",

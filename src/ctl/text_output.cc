@@ -8,6 +8,8 @@
 
 #include "inventory/mtu.h"
 #include "protocol/stage.h"
+#include "schema/rule.h"
+#include "schema/rule_text.h"
 
 namespace overlay::ctl {
 namespace {
@@ -81,6 +83,28 @@ std::string format_bad_path(const api::BadPathState& path) {
                      path.path_mtu() != 0 ? fmt::format(", MTU {}", path.path_mtu()) : "");
 }
 
+std::string format_rule_warnings(const auto& warnings) {
+  return format_section("Rules that are not enforced as written", warnings, warnings.size(),
+                        std::mem_fn(&api::RuleWarning::summary));
+}
+
+std::string format_rule_verdict(const api::RuleVerdict& verdict, bool is_audited) {
+  const api::RuleState& rule = verdict.rule();
+  std::string cause = verdict.has_rule() ? fmt::format("by rule {} ({}: {})", rule.position(),
+                                                       rule.id(), rule.summary())
+                                         : "by default";
+  if (verdict.basis() == "connection") {
+    cause = "as a reply, " + cause;
+  } else if (verdict.basis() == "exempt") {
+    cause = "in every stateful network";
+  } else if (verdict.basis() == "unjudged") {
+    cause = "because the receiving host is unmanaged, and applies no rules";
+  }
+  return fmt::format(
+      "{}: {} {}{}", verdict.flow(), verdict.is_allowed() ? "allowed" : "denied", cause,
+      is_audited && !verdict.is_allowed() ? ", but delivered because the network audits" : "");
+}
+
 std::string format_problems(const api::FleetStatus& status) {
   std::vector<api::PathFinding> losses;
   std::vector<api::PathFinding> fallbacks;
@@ -97,6 +121,7 @@ std::string format_problems(const api::FleetStatus& status) {
          format_section("Hosts that are down or cut off from the controllers",
                         status.absent_hosts(), status.absent_hosts_size(), std::identity()) +
          format_section("Hosts that report an error", errors, errors.size(), std::identity()) +
+         format_rule_warnings(status.rule_warnings()) +
          format_findings("Paths that fell back", fallbacks) +
          format_section("Bad underlay paths", status.bad_paths(), status.bad_path_count(),
                         format_bad_path);
@@ -274,11 +299,20 @@ std::string format_trace(const api::TraceResponse& response) {
   const bool is_one_way = response.is_allowed_by_policy() && response.are_replies_denied();
   std::vector<Row> rows = {
       {"Network", fmt::format("{} (VNI {})", response.network(), response.vni())},
+      {"VMs", fmt::format("{} -> {}", response.source_vm(), response.destination_vm())},
       {"Hosts", fmt::format("{} -> {}", response.source_host(), response.destination_host())},
-      {"Verdict", response.verdict() + (is_one_way ? ", but no connection can open: the rules deny "
-                                                     "the opposite direction, including ARP replies"
-                                                   : "")},
-      {"Policy", response.is_allowed_by_policy() ? "allow" : "deny"}};
+      {"Verdict",
+       response.verdict() + (is_one_way ? ", but no connection can open: the rules deny the "
+                                          "replies, or ARP or neighbor discovery"
+                                        : "")}};
+  if (response.has_request()) {
+    rows.push_back({"Packet", format_rule_verdict(response.request(), response.is_audited())});
+  } else {
+    rows.push_back({"Policy", response.is_allowed_by_policy() ? "allow" : "deny"});
+  }
+  if (response.has_reply()) {
+    rows.push_back({"Reply", format_rule_verdict(response.reply(), response.is_audited())});
+  }
   if (response.outer_source_port() == 0) {
     return format_table(rows);
   }
@@ -306,6 +340,44 @@ std::string format_trace(const api::TraceResponse& response) {
     rows.push_back({"Bad path", format_bad_path(path)});
   }
   return format_table(rows);
+}
+
+std::string format_tag_names(const api::TagNameList& list) {
+  std::vector<Row> rows = {{"NAME", "VALUE"}};
+  for (const schema::TagName& tag : list.tag_names()) {
+    rows.push_back({tag.name(), std::to_string(tag.value())});
+  }
+  return format_table(rows);
+}
+
+std::string format_rule_list(const api::RuleList& list, bool has_counters) {
+  const auto format_count = [&](uint64_t count) {
+    return has_counters ? std::to_string(count) : "-";
+  };
+  std::vector<Row> rows = {{"POSITION", "ID", "FRAMES", "RULE", "NAME"}};
+  for (const api::RuleState& rule : list.rules()) {
+    rows.push_back({std::to_string(rule.position()), rule.id(), format_count(rule.frame_count()),
+                    rule.summary(), rule.rule().name()});
+  }
+  rows.push_back({"", schema::format_rule_id(schema::kDefaultRuleId),
+                  format_count(list.default_frame_count()),
+                  schema::describe_default(list.is_default_deny())});
+  return fmt::format("Network {} is {}{}.\n", list.network(),
+                     list.is_stateful() ? "stateful" : "stateless",
+                     list.is_audited() ? " and audits: denied frames are delivered" : "") +
+         format_table(rows) + format_rule_warnings(list.warnings()) +
+         format_blockers("Hosts whose frames are not counted", list.silent_hosts());
+}
+
+std::string format_denied_frames(const api::DeniedFrameList& list) {
+  std::vector<Row> rows = {
+      {"TIME", "HOST", "SOURCE", "DESTINATION", "FLOW", "RESULT", "ID", "RULE"}};
+  for (const api::DeniedFrameList::Frame& frame : list.frames()) {
+    rows.push_back({frame.time(), frame.host(), frame.source_vm(), frame.destination_vm(),
+                    frame.flow(), frame.is_audited() ? "audited" : "dropped", frame.rule_id(),
+                    frame.cause()});
+  }
+  return format_table(rows) + format_blockers("Hosts that did not answer", list.silent_hosts());
 }
 
 std::string format_audit_log(const api::AuditLog& log) {

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "inventory/reported_entries.h"
+#include "inventory/rules.h"
 #include "inventory/validation.h"
 #include "inventory/vxlan_port.h"
 #include "protocol/membership/vm_identity.h"
@@ -124,6 +125,7 @@ class ChangePlanner {
   schema::InventoryChange plan(const InventoryEdit& edit) && {
     forces_moves_ = edit.forces_moves();
     plan_edit(edit);
+    update_reported_tags();
     const Inventory empty_inventory;
     spread_vxlan_port(is_recovery_ ? empty_inventory : inventory_, change_);
     if (is_recovery_) {
@@ -230,6 +232,15 @@ class ChangePlanner {
         return;
       case InventoryEdit::kSetPolicy:
         return set_policy(edit.set_policy());
+      case InventoryEdit::kAddRule:
+        return edit_rules(edit.add_rule(), add_rule);
+      case InventoryEdit::kRemoveRule:
+        return edit_rules(edit.remove_rule(), remove_rule);
+      case InventoryEdit::kRemoveTagName:
+        if (inventory_.get_tag_names().find_value(edit.remove_tag_name())) {
+          change_.add_removed_tag_names(edit.remove_tag_name());
+        }
+        return;
       case InventoryEdit::kSetTags: {
         schema::Vm vm = get_vm(inventory_, edit.set_tags().name());
         *vm.mutable_tags() = edit.set_tags().tags();
@@ -247,7 +258,40 @@ class ChangePlanner {
   }
 
   const NetworkEntry& get_network(const std::string& name) const {
-    return require_entry(inventory_.find_network(name), "network", name);
+    return inventory::get_network(inventory_, name);
+  }
+
+  void edit_rules(const auto& edit, const auto& apply_edit) {
+    schema::Network network = get_network(edit.network()).network;
+    apply_edit(edit, network);
+    normalize_rules(network);
+    write_network(std::move(network));
+  }
+
+  /// The VMs whose libvirt metadata names a tag follow that name in the same change.
+  void update_reported_tags() {
+    const auto is_renumbered = [&](const schema::TagName& tag) {
+      return inventory_.get_tag_names().find_value(tag.name()).has_value();
+    };
+    if (is_recovery_ || (change_.removed_tag_names().empty() &&
+                         std::ranges::none_of(change_.tag_names(), is_renumbered))) {
+      return;
+    }
+    TagNames names = inventory_.get_tag_names();
+    names.apply_change(change_);
+    absl::flat_hash_set<std::string> planned_names(change_.removed_vms().begin(),
+                                                   change_.removed_vms().end());
+    for (schema::Vm& vm : *change_.mutable_vms()) {
+      planned_names.insert(vm.name());
+      resolve_reported_tags(names, vm);
+    }
+    for (const auto& [name, current] : inventory_.get_vms()) {
+      if (!current.reported_tag_names().empty() && !planned_names.contains(name)) {
+        schema::Vm vm = current;
+        resolve_reported_tags(names, vm);
+        write_vm(std::move(vm));
+      }
+    }
   }
 
   schema::Host fill_vxlan_port(schema::Host host) const {
@@ -294,6 +338,9 @@ class ChangePlanner {
   }
 
   void write_vm(schema::Vm vm) {
+    if (!vm.is_reported() || vm.reported_tag_names_size() > vm.tags_size()) {
+      vm.clear_reported_tag_names();
+    }
     const schema::Vm* current = inventory_.find_vm(vm.name());
     if (is_recovery_ || current == nullptr || !is_equal(*current, vm)) {
       *change_.add_vms() = std::move(vm);
@@ -313,6 +360,7 @@ class ChangePlanner {
   }
 
   void write_spec(const schema::InventorySpec& spec) {
+    plan_tag_names(inventory_.get_tag_names(), spec.tag_names(), is_replacement_, change_);
     for (const schema::Host& host : spec.hosts()) {
       validate_host(host);
       const HostEntry* current = inventory_.find_host(host.name());
@@ -321,19 +369,21 @@ class ChangePlanner {
       listed_addresses_.insert(host.address());
       write_host(host);
     }
-    for (const schema::Network& network : spec.networks()) {
-      validate_network(network);
+    for (const schema::Network& listed : spec.networks()) {
+      validate_network(listed);
+      schema::Network network = listed;
+      normalize_rules(network);
       const NetworkEntry* current = inventory_.find_network(network.name());
       check_is_new(
-          "network", network.name(), listed_networks_.emplace(network.name(), &network).second,
+          "network", network.name(), listed_networks_.emplace(network.name(), &listed).second,
           current != nullptr && !is_equal(current->network, network) &&
               !(current->network.is_reported() && current->network.vni() == network.vni()));
-      if (const auto [owner, is_first] = listed_vnis_.emplace(network.vni(), &network); !is_first) {
+      if (const auto [owner, is_first] = listed_vnis_.emplace(network.vni(), &listed); !is_first) {
         reject_entry(
             "network", network.name(),
             fmt::format("VNI {} belongs to network '{}'", network.vni(), owner->second->name()));
       }
-      write_network(network);
+      write_network(std::move(network));
     }
     for (const schema::VmSpec& vm_spec : spec.vms()) {
       if (const auto network = listed_networks_.find(vm_spec.network());
@@ -517,7 +567,14 @@ class ChangePlanner {
     if (policy.has_accepts_libvirt_tags()) {
       network.set_accepts_libvirt_tags(policy.accepts_libvirt_tags());
     }
+    if (policy.has_stateful()) {
+      network.set_stateful(policy.stateful());
+    }
+    if (policy.has_audit()) {
+      network.set_audit(policy.audit());
+    }
     validate_network(network);
+    normalize_rules(network);
     write_network(network);
   }
 
@@ -800,16 +857,34 @@ std::string describe_change(const Inventory& inventory, const schema::InventoryC
   for (const std::string& name : change.removed_vms()) {
     groups[{"removed", "VM"}].push_back(name);
   }
+  for (const schema::TagName& tag : change.tag_names()) {
+    groups[{inventory.get_tag_names().find_value(tag.name()) ? "changed" : "added", "tag name"}]
+        .push_back(tag.name());
+  }
+  for (const std::string& name : change.removed_tag_names()) {
+    groups[{"removed", "tag name"}].push_back(name);
+  }
   std::vector<std::string> parts;
   parts.reserve(groups.size());
   for (const auto& [key, names] : groups) {
     parts.push_back(fmt::format("{} {}", key.first, describe_names(key.second, names)));
+  }
+  if (const NetworkEntry* current = change.networks_size() == 1 && change.tag_names().empty()
+                                        ? inventory.find_network(change.networks(0).vni())
+                                        : nullptr) {
+    parts.push_back(
+        describe_rule_changes(current->network, change.networks(0), inventory.get_tag_names()));
+    std::erase(parts, "");
   }
   return parts.empty() ? "no change to the inventory" : fmt::to_string(fmt::join(parts, "; "));
 }
 
 const HostEntry& get_host(const Inventory& inventory, const std::string& name) {
   return require_entry(inventory.find_host(name), "host", name);
+}
+
+const NetworkEntry& get_network(const Inventory& inventory, const std::string& name) {
+  return require_entry(inventory.find_network(name), "network", name);
 }
 
 const schema::Vm& get_vm(const Inventory& inventory, const std::string& name) {

@@ -32,6 +32,7 @@ std::string describe_names(std::string_view noun, const std::vector<std::string>
 
 // Each throws RequestError if there is no such entry.
 const HostEntry& get_host(const Inventory& inventory, const std::string& name);
+const NetworkEntry& get_network(const Inventory& inventory, const std::string& name);
 const schema::Vm& get_vm(const Inventory& inventory, const std::string& name);
 
 }  // namespace overlay::inventory

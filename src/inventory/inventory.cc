@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "inventory/rules.h"
 #include "protocol/membership/witness.h"
 #include "protocol/migration/move_steps.h"
+#include "schema/rule.h"
 
 namespace overlay::inventory {
 namespace {
@@ -78,6 +80,7 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
   // A snapshot or a recovery that fills an empty inventory brings its own required revisions.
   const AddressSet affected_hosts = hosts_.empty() ? AddressSet() : find_affected_hosts(change);
   const auto new_addresses = list_new_addresses(change);
+  tag_names_.apply_change(change);
   former_host_names_.insert(change.former_host_names().begin(), change.former_host_names().end());
   for (const std::string& name : change.removed_vms()) {
     erase_vm(name, dirty_keys);
@@ -140,7 +143,12 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
   for (const schema::Network& network : change.networks()) {
     schema::Network& stored = networks_[network.vni()].network;
     vnis_by_name_.erase(stored.name());
-    rule_count_ += network.rules_size() - stored.rules_size();
+    rule_count_ += measure_rules(network) - measure_rules(stored);
+    if (schema::has_denials(network) || schema::has_connection_rules(network)) {
+      vnis_with_rules_.insert(network.vni());
+    } else {
+      vnis_with_rules_.erase(network.vni());
+    }
     stored = network;
     dirty_keys.networks[network.vni()].is_record_dirty = true;
   }
@@ -205,8 +213,7 @@ void Inventory::record_taken_address(uint32_t host_address, const schema::TakenA
     return vm->is_gateway() && std::ranges::count(get_locations(*vm), host_address) != 0;
   };
   if (!hosts_by_address_.at(host_address)->host.unmanaged() ||
-      (!network.network.default_deny() &&
-       std::ranges::all_of(network.network.rules(), &schema::Rule::allow)) ||
+      !schema::has_denials(network.network) ||
       std::ranges::none_of(network.vms_with_extra_addresses, is_gateway_on_host)) {
     return;
   }
@@ -314,7 +321,8 @@ void Inventory::erase_network(uint32_t vni, DirtyKeys& dirty_keys) {
   }
   dirty_keys.networks[vni].is_record_dirty = true;
   vnis_by_name_.erase(entry.network.name());
-  rule_count_ -= entry.network.rules_size();
+  rule_count_ -= measure_rules(entry.network);
+  vnis_with_rules_.erase(vni);
   vnis_with_former_members_.erase(vni);
   networks_.erase(vni);
 }
@@ -347,6 +355,7 @@ schema::InventoryChange Inventory::make_snapshot() const {
     *snapshot.add_histories() = history;
   }
   snapshot.mutable_former_host_names()->Add(former_host_names_.begin(), former_host_names_.end());
+  *snapshot.mutable_tag_names() = tag_names_.make_list();
   return snapshot;
 }
 
@@ -355,7 +364,9 @@ schema::InventorySpec Inventory::make_spec() const {
   for (const auto& [vni, entry] : networks_) {
     vnis.insert(vni);
   }
-  return make_spec(vnis);
+  schema::InventorySpec spec = make_spec(vnis);
+  *spec.mutable_tag_names() = tag_names_.make_list();
+  return spec;
 }
 
 schema::InventorySpec Inventory::make_spec(const std::set<uint32_t>& vnis) const {

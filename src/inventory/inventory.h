@@ -11,6 +11,7 @@
 #include <set>
 #include <string>
 
+#include "inventory/tag_names.h"
 #include "schema/inventory.pb.h"
 
 namespace overlay::inventory {
@@ -94,7 +95,8 @@ class Inventory {
   schema::InventoryChange make_snapshot() const;
   /// Sorted by name. A moving VM is listed on its new host.
   schema::InventorySpec make_spec() const;
-  /// The same with every host, but only those of the networks `vnis` that exist, and their VMs.
+  /// The same with every host, but without tag names, and with only those of the networks `vnis`
+  /// that exist, and their VMs.
   schema::InventorySpec make_spec(const std::set<uint32_t>& vnis) const;
   /// The hosts whose tables `change` alters.
   AddressSet find_affected_hosts(const schema::InventoryChange& change) const;
@@ -111,6 +113,10 @@ class Inventory {
   const AddressSet& get_exempt_addresses() const { return exempt_addresses_; }
   const auto& get_networks() const { return networks_; }
   const auto& get_vms() const { return vms_; }
+  const TagNames& get_tag_names() const { return tag_names_; }
+  /// The networks that deny some frames, or that release 0.4.0 would misread.
+  const auto& get_vnis_with_rules() const { return vnis_with_rules_; }
+  /// The sum of measure_rules().
   size_t get_rule_count() const { return rule_count_; }
   size_t get_extra_mac_count() const { return extra_mac_count_; }
   const auto& get_moves() const { return moves_; }
@@ -161,6 +167,8 @@ class Inventory {
   std::set<uint32_t> vnis_with_former_members_;
   std::map<uint32_t, schema::VniHistory> quarantines_;
   std::set<std::string> former_host_names_;
+  TagNames tag_names_;
+  absl::flat_hash_set<uint32_t> vnis_with_rules_;
 };
 
 }  // namespace overlay::inventory

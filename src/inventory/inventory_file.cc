@@ -8,6 +8,7 @@
 #include "common/file.h"
 #include "common/toml_reader.h"
 #include "inventory/edit.h"
+#include "inventory/rule_file.h"
 #include "inventory/validation.h"
 #include "wire/format.h"
 
@@ -17,10 +18,11 @@ namespace {
 using common::TomlReader;
 
 constexpr uint32_t kFileVersion = 1;
-/// No export is longer, with at most this many bytes for each entry, address and rule.
+/// No export with numeric tags is longer, with at most this many bytes for each entry, address, tag
+/// name and unit of measure_rules().
 constexpr size_t kMaxFileSize = size_t{1536} << 20;
 static_assert(kMaxHostCount * 300 + kMaxNetworkCount * 450 + kMaxVmCount * 800 +
-                  kMaxTotalExtraMacCount * 21 + kMaxTotalRuleCount * 80 <=
+                  kMaxTotalExtraMacCount * 21 + kMaxTotalRuleCount * 90 + kMaxTagNameCount * 80 <=
               kMaxFileSize);
 const std::vector<std::string_view> kVerdictNames = {"deny", "allow"};
 /// A comment, so that release 0.4.0 reads an export too.
@@ -59,39 +61,29 @@ void read_host(TomlReader& table, schema::Host& host) {
   host.set_vxlan_port(table.get_integer<uint32_t>("vxlan_port", 1, UINT16_MAX, 0));
 }
 
-void read_network(TomlReader& table, schema::Network& network) {
+void read_network(TomlReader& table, const TagNames& names, schema::Network& network) {
   network.set_name(table.get<std::string>("name"));
   network.set_vni(table.get_integer<uint32_t>("vni", 1, wire::kManagementVni - 1));
   network.set_default_deny(table.get_choice("default", kVerdictNames, 1) == 0);
+  network.set_stateful(table.get<bool>("stateful", false));
+  network.set_audit(table.get<bool>("audit", false));
   network.set_omit_tags_to_fit(table.get<bool>("omit_tags_to_fit", false));
   network.set_loss_repair(table.get<bool>("loss_repair", false));
   network.set_is_reported(table.get<bool>("reported", false));
   network.set_accepts_libvirt_tags(table.get<bool>("libvirt_tags", false));
-  for (const uint32_t tag : table.get_array<uint32_t>("default_tags")) {
-    network.add_default_tags(tag);
-  }
+  *network.mutable_default_tags() = read_tags(table, "default_tags", names);
   for (TomlReader& rule_table : table.get_tables("rules")) {
-    schema::Rule& rule = *network.add_rules();
-    rule.set_allow(rule_table.get_choice("action", kVerdictNames) == 1);
-    if (const auto tag = rule_table.find<uint32_t>("source_tag")) {
-      rule.set_source_tag(*tag);
-    }
-    if (const auto tag = rule_table.find<uint32_t>("destination_tag")) {
-      rule.set_destination_tag(*tag);
-    }
-    rule_table.reject_unknown_keys();
+    *network.add_rules() = read_rule(rule_table, names);
   }
 }
 
-void read_vm(TomlReader& table, schema::VmSpec& spec) {
+void read_vm(TomlReader& table, const TagNames& names, schema::VmSpec& spec) {
   schema::Vm& vm = *spec.mutable_vm();
   vm.set_name(table.get<std::string>("name"));
   spec.set_network(table.get<std::string>("network"));
   spec.set_host(table.get<std::string>("host"));
   vm.set_mac(table.get_mac("mac"));
-  for (const uint32_t tag : table.get_array<uint32_t>("tags")) {
-    vm.add_tags(tag);
-  }
+  *vm.mutable_tags() = read_tags(table, "tags", names);
   vm.set_port_type(static_cast<schema::PortType>(table.get_choice("port", kPortTypeNames, 0)));
   vm.set_interface(table.get<std::string>("interface", ""));
   vm.set_guest_mtu(table.get_integer<uint32_t>("mtu", kMinGuestMtu, kMaxMtu, kDefaultGuestMtu));
@@ -141,41 +133,29 @@ void append_host(std::string& text, const schema::Host& host) {
   text += host.vxlan_port() != 0 ? fmt::format("vxlan_port = {}\n", host.vxlan_port()) : "";
 }
 
-void append_network(std::string& text, const schema::Network& network) {
+void append_network(std::string& text, const schema::Network& network, const TagNames& names) {
   text += "\n[[network]]\n";
   append_string(text, "name", network.name());
   text += fmt::format("vni = {}\n", network.vni());
   text += network.default_deny() ? "default = \"deny\"\n" : "";
+  text += network.stateful() ? "stateful = true\n" : "";
+  text += network.audit() ? "audit = true\n" : "";
   text += network.omit_tags_to_fit() ? "omit_tags_to_fit = true\n" : "";
   text += network.loss_repair() ? "loss_repair = true\n" : "";
   text += network.is_reported() ? "reported = true\n" : "";
   text += network.accepts_libvirt_tags() ? "libvirt_tags = true\n" : "";
-  if (!network.default_tags().empty()) {
-    text += fmt::format("default_tags = [{}]\n", fmt::join(network.default_tags(), ", "));
-  }
-  if (network.rules().empty()) {
-    return;
-  }
-  text += "rules = [\n";
-  for (const schema::Rule& rule : network.rules()) {
-    text += fmt::format(
-        "  {{ {}{}action = \"{}\" }},\n",
-        rule.has_source_tag() ? fmt::format("source_tag = {}, ", rule.source_tag()) : "",
-        rule.has_destination_tag() ? fmt::format("destination_tag = {}, ", rule.destination_tag())
-                                   : "",
-        kVerdictNames[rule.allow() ? 1 : 0]);
-  }
-  text += "]\n";
+  text += format_tags("default_tags", network.default_tags(), names);
+  text += format_rules(network, names);
 }
 
-void append_vm(std::string& text, const schema::VmSpec& spec) {
+void append_vm(std::string& text, const schema::VmSpec& spec, const TagNames& names) {
   const schema::Vm& vm = spec.vm();
   text += "\n[[vm]]\n";
   append_string(text, "name", vm.name());
   append_string(text, "network", spec.network());
   append_string(text, "host", spec.host());
   append_string(text, "mac", common::format_mac(vm.mac()));
-  text += vm.tags().empty() ? "" : fmt::format("tags = [{}]\n", fmt::join(vm.tags(), ", "));
+  text += format_tags("tags", vm.tags(), names);
   if (vm.port_type() != schema::PORT_TYPE_VHOST_USER) {
     append_string(text, "port", std::string(kPortTypeNames.at(vm.port_type())));
   }
@@ -191,6 +171,25 @@ void append_vm(std::string& text, const schema::VmSpec& spec) {
   text += macs.empty() ? "" : fmt::format("extra_macs = [\"{}\"]\n", fmt::join(macs, "\", \""));
   text += vm.is_gateway() ? "is_gateway = true\n" : "";
   text += vm.is_reported() ? "reported = true\n" : "";
+}
+
+std::string format_entries(const schema::InventorySpec& spec, const TagNames& names) {
+  std::string text = fmt::format("version = {}", kFileVersion);
+  if (spec.has_version()) {
+    text += fmt::format("\n{}{}{}{:016x}", kExportMarker, spec.version().revision(),
+                        kHistorySeparator, spec.version().history_id());
+  }
+  text += "\n" + format_tag_names(spec.tag_names());
+  for (const schema::Host& host : spec.hosts()) {
+    append_host(text, host);
+  }
+  for (const schema::Network& network : spec.networks()) {
+    append_network(text, network, names);
+  }
+  for (const schema::VmSpec& vm : spec.vms()) {
+    append_vm(text, vm, names);
+  }
+  return text;
 }
 
 }  // namespace
@@ -216,9 +215,15 @@ InventoryFile parse_inventory(std::string_view text, const std::string& file_nam
   InventoryFile file = {.file_name = file_name};
   schema::InventoryEdit edit;
   schema::InventorySpec& spec = *edit.mutable_replace();
+  const TagNames names = read_tag_names(root);
+  *spec.mutable_tag_names() = names.make_list();
   const auto read_entries = [&](std::string_view entry_type, const auto& read_entry) {
     for (TomlReader& element : root.get_tables(entry_type)) {
       TomlReader table = std::move(element);
+      if (const toml::node* tags = table.get_raw_table().get("tags"); tags && tags->is_table()) {
+        table.fail("tags",
+                   fmt::format("the table of tag names must precede the first [[{}]]", entry_type));
+      }
       read_entry(table);
       table.reject_unknown_keys();
       const std::string entry = fmt::format("{} {}", entry_type, table.get<std::string>("name"));
@@ -226,8 +231,9 @@ InventoryFile parse_inventory(std::string_view text, const std::string& file_nam
     }
   };
   read_entries("host", [&](TomlReader& table) { read_host(table, *spec.add_hosts()); });
-  read_entries("network", [&](TomlReader& table) { read_network(table, *spec.add_networks()); });
-  read_entries("vm", [&](TomlReader& table) { read_vm(table, *spec.add_vms()); });
+  read_entries("network",
+               [&](TomlReader& table) { read_network(table, names, *spec.add_networks()); });
+  read_entries("vm", [&](TomlReader& table) { read_vm(table, names, *spec.add_vms()); });
   root.reject_unknown_keys();
   read_export_version(text, file_name, spec);
 
@@ -242,22 +248,8 @@ InventoryFile parse_inventory(std::string_view text, const std::string& file_nam
 }
 
 std::string format_inventory(const schema::InventorySpec& spec) {
-  std::string text = fmt::format("version = {}", kFileVersion);
-  if (spec.has_version()) {
-    text += fmt::format("\n{}{}{}{:016x}", kExportMarker, spec.version().revision(),
-                        kHistorySeparator, spec.version().history_id());
-  }
-  text += "\n";
-  for (const schema::Host& host : spec.hosts()) {
-    append_host(text, host);
-  }
-  for (const schema::Network& network : spec.networks()) {
-    append_network(text, network);
-  }
-  for (const schema::VmSpec& vm : spec.vms()) {
-    append_vm(text, vm);
-  }
-  return text;
+  std::string text = format_entries(spec, TagNames(spec.tag_names()));
+  return text.size() <= kMaxFileSize ? std::move(text) : format_entries(spec, TagNames());
 }
 
 }  // namespace overlay::inventory

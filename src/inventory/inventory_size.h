@@ -1,5 +1,6 @@
 #pragma once
 
+#include "inventory/rules.h"
 #include "schema/operator_api.pb.h"
 
 namespace overlay::inventory {
@@ -11,7 +12,7 @@ inline constexpr uint64_t kRulesPerEntry = 8;
 schema::v1::CapacityRequest measure_inventory(const auto& entries) {
   uint64_t entry_count = entries.hosts_size() + entries.networks_size() + entries.vms_size();
   for (const schema::Network& network : entries.networks()) {
-    entry_count += network.rules_size() / kRulesPerEntry;
+    entry_count += measure_rules(network) / kRulesPerEntry;
   }
   schema::v1::CapacityRequest size;
   size.set_entry_count(entry_count);

@@ -7,6 +7,26 @@
 #include "inventory/inventory.h"
 
 namespace overlay::inventory {
+namespace {
+
+/// The values of the port's tag names follow its numeric tags. Only a controller knows them, so
+/// they are kept while the names are the same, and are otherwise 0.
+void set_reported_tags(const schema::Network& network, const schema::ReportedPort& port,
+                       schema::Vm& vm) {
+  if (!network.accepts_libvirt_tags() || (port.tags().empty() && port.tag_names().empty())) {
+    *vm.mutable_tags() = network.default_tags();
+    return vm.clear_reported_tag_names();
+  }
+  auto tags = port.tags();
+  if (std::ranges::equal(vm.reported_tag_names(), port.tag_names())) {
+    tags.Add(vm.tags().end() - port.tag_names_size(), vm.tags().end());
+  }
+  tags.Resize(port.tags_size() + port.tag_names_size(), 0);
+  *vm.mutable_tags() = std::move(tags);
+  *vm.mutable_reported_tag_names() = port.tag_names();
+}
+
+}  // namespace
 
 schema::Network make_reported_network(uint32_t vni) {
   schema::Network network;
@@ -45,8 +65,7 @@ schema::Vm apply_reported_port(schema::Vm vm, const schema::Network& network,
     vm.set_interface(port.interface());
   }
   if (vm.is_reported()) {
-    const bool has_own_tags = network.accepts_libvirt_tags() && !port.tags().empty();
-    *vm.mutable_tags() = has_own_tags ? port.tags() : network.default_tags();
+    set_reported_tags(network, port, vm);
   }
   return vm;
 }

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "common/address.h"
+#include "inventory/rules.h"
 #include "wire/format.h"
 
 namespace overlay::inventory {
@@ -245,7 +246,7 @@ void validate_totals(const Inventory& inventory, const schema::InventoryChange& 
   size_t extra_mac_count = inventory.get_extra_mac_count();
   const auto subtract_network = [&](uint32_t vni) {
     const NetworkEntry* entry = inventory.find_network(vni);
-    rule_count -= entry != nullptr ? entry->network.rules_size() : 0;
+    rule_count -= entry != nullptr ? measure_rules(entry->network) : 0;
   };
   const auto subtract_vm = [&](const std::string& name) {
     const schema::Vm* vm = inventory.find_vm(name);
@@ -255,7 +256,7 @@ void validate_totals(const Inventory& inventory, const schema::InventoryChange& 
   std::ranges::for_each(change.removed_vms(), subtract_vm);
   for (const schema::Network& network : change.networks()) {
     subtract_network(network.vni());
-    rule_count += network.rules_size();
+    rule_count += measure_rules(network);
   }
   for (const schema::Vm& vm : change.vms()) {
     subtract_vm(vm.name());
@@ -320,11 +321,6 @@ void validate_network(const schema::Network& network) {
     reject_entry(
         "network", network.name(),
         fmt::format("vni {} is not from 1 to {}", network.vni(), wire::kManagementVni - 1));
-  }
-  if (static_cast<size_t>(network.rules_size()) > kMaxRuleCount) {
-    reject_entry(
-        "network", network.name(),
-        fmt::format("{} rules exceed the limit of {}", network.rules_size(), kMaxRuleCount));
   }
 }
 

@@ -13,3 +13,6 @@ install(FILES diagnostics.proto fleet_api.proto inventory.proto operator_api.pro
 
 add_library(overlay_message_json STATIC message_json.cc)
 target_link_libraries(overlay_message_json PUBLIC nlohmann_json::nlohmann_json protobuf::libprotobuf)
+
+add_library(overlay_rule_text STATIC rule_text.cc)
+target_link_libraries(overlay_rule_text PUBLIC overlay_schema PRIVATE absl::strings fmt::fmt)

@@ -41,10 +41,10 @@ schema::LogEntry parse_entry(const etcd::KeyValue& key_value) {
   if (!entry.ParseFromString(key_value.value())) {
     throw IncompatibleStore(fmt::format("etcd key {} is not a log entry", key_value.key()));
   }
-  if (entry.schema_version() == 0 || entry.schema_version() > kSchemaVersion) {
+  if (entry.schema_version() == 0 || entry.schema_version() > kTagNameSchemaVersion) {
     throw IncompatibleStore(
         fmt::format("etcd key {} has schema version {}; this controller supports up to version {}",
-                    key_value.key(), entry.schema_version(), kSchemaVersion));
+                    key_value.key(), entry.schema_version(), kTagNameSchemaVersion));
   }
   return entry;
 }
@@ -191,7 +191,8 @@ void ChangeLog::read_entry(const schema::LogEntry& entry, LogUpdate& update) {
 
 schema::LogEntry ChangeLog::prepare_entry(LogPosition position, const schema::StateChange& change) {
   schema::LogEntry entry;
-  entry.set_schema_version(kSchemaVersion);
+  entry.set_schema_version(change.inventory().tag_names().empty() ? kSchemaVersion
+                                                                  : kTagNameSchemaVersion);
   entry.set_sequence(position.sequence);
   entry.set_token(position.token);
   std::string payload = change.SerializeAsString();

@@ -17,6 +17,8 @@ namespace overlay::store {
 /// Entries of version 1 have the same content. A replica of release 0.2.0 or 0.3.0 exits at an
 /// entry of this version, before it can decide anything.
 inline constexpr uint32_t kSchemaVersion = 2;
+/// For an entry with tag names. A replica of release 0.4.0 would omit them from its checkpoints.
+inline constexpr uint32_t kTagNameSchemaVersion = 3;
 
 /// The store holds data that this program cannot read. Continuing could overwrite it.
 class IncompatibleStore : public std::runtime_error {

@@ -1,6 +1,6 @@
 overlay_add_test(control_test
   SOURCES inventory_edit_test.cc inventory_file_test.cc rollout_test.cc table_encoder_test.cc
-    relay_edit_test.cc update_queue_test.cc ${PROJECT_SOURCE_DIR}/src/controller/membership/update_queue.cc
+    relay_edit_test.cc rule_edit_test.cc update_queue_test.cc ${PROJECT_SOURCE_DIR}/src/controller/membership/update_queue.cc
     peer_sampler_test.cc ${PROJECT_SOURCE_DIR}/src/controller/rollout/peer_sampler.cc
     ${PROJECT_SOURCE_DIR}/src/daemon/membership/table_set.cc
   LIBRARIES overlay_inventory overlay_protocol)
@@ -13,7 +13,7 @@ set_target_properties(change_load mock_fleet
   PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 
 foreach(topic access capacity contract cost dashboard diagnosis edit_batch etcd_client exempt faults
-    inventory lost_changes path_findings recovery releases repeated_edits restore scale snapshot stages waits waves)
+    inventory lost_changes path_findings recovery releases repeated_edits restore rules scale snapshot stages waits waves)
   add_test(NAME control_${topic}_test COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
     ${CMAKE_CURRENT_SOURCE_DIR}/test_${topic}.py)
   set_tests_properties(control_${topic}_test PROPERTIES LABELS system PROCESSORS 1 TIMEOUT 400

@@ -184,11 +184,11 @@ def test_store_with_a_newer_schema_version_is_not_touched(make_cluster):
     cluster = make_cluster(controller_count=1).start_fleet(2)
     controller = cluster.controllers[0]
     controller.kill()
-    # A LogEntry with schema_version = 3.
-    cluster.run_etcdctl("put", "/overlay/log/00000000000000ff", "\x08\x03")
+    # A LogEntry with schema_version = 4.
+    cluster.run_etcdctl("put", "/overlay/log/00000000000000ff", "\x08\x04")
     head = cluster.run_etcdctl("get", "/overlay/head")
     controller.start()
     assert controller.process.wait(60) == 1
     controller.kill()
-    assert "has schema version 3; this controller supports up to version 2" in cluster.read_logs()
+    assert "has schema version 4; this controller supports up to version 3" in cluster.read_logs()
     assert cluster.run_etcdctl("get", "/overlay/head") == head

@@ -6,6 +6,7 @@
 #include "controller/migration/move_admission.h"
 #include "controller/restore/rejoin_wait.h"
 #include "controller/rollout/exempt_hosts.h"
+#include "controller/rules/enforcement.h"
 #include "inventory/edit.h"
 #include "inventory/validation.h"
 
@@ -175,6 +176,7 @@ void PortDriver::decide(Decision& decision, const Presence& presence, Clock::tim
         }
         check_new_networks(decision, *change);
         check_exempt_peers(decision.state, *change);
+        check_rule_support(decision.state, *change);
         batch.add_step(host->host.name(), *std::move(change));
       } catch (const inventory::RequestError& error) {
         pending.refusal = error.what();

@@ -70,6 +70,12 @@ class PortPlanner {
     return inventory_.find_network(port_.vm().vni())->network;
   }
 
+  schema::Vm apply_port(schema::Vm vm, const schema::Network& network) const {
+    vm = inventory::apply_reported_port(std::move(vm), network, port_);
+    inventory::resolve_reported_tags(inventory_.get_tag_names(), vm);
+    return vm;
+  }
+
   Step write_vm(schema::Vm vm) const {
     schema::InventoryChange change;
     change.set_revision(revision_);
@@ -119,7 +125,7 @@ class PortPlanner {
     vm.set_guest_mtu(port_.guest_mtu());
     vm.set_is_reported(true);
     schema::VmSpec& spec = *edit.mutable_add()->add_vms();
-    *spec.mutable_vm() = inventory::apply_reported_port(std::move(vm), network, port_);
+    *spec.mutable_vm() = apply_port(std::move(vm), network);
     spec.set_network(network.name());
     spec.set_host(host_.host.name());
     return inventory::plan_change(inventory_, edit, revision_);
@@ -134,7 +140,7 @@ class PortPlanner {
     if (Step step = free_interface(&vm)) {
       return step;
     }
-    schema::Vm updated = inventory::apply_reported_port(vm, get_network(), port_);
+    schema::Vm updated = apply_port(vm, get_network());
     return updated.SerializeAsString() != vm.SerializeAsString() ? write_vm(std::move(updated))
                                                                  : std::nullopt;
   }

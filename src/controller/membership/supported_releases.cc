@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "inventory/request_error.h"
+#include "schema/rule.h"
 #include "wire/udp_port.h"
 
 namespace overlay::controller {
@@ -54,6 +55,11 @@ void check_omitted_settings(const grpc::ServerContext& context,
   if (!is_cpp_client(context) || get_user_agent(context).find(" overlay/") != std::string::npos) {
     return;
   }
+  if (!inventory.get_tag_names().get_values().empty() && spec.tag_names().empty()) {
+    throw inventory::RequestError(inventory::RequestError::kRefused,
+                                  "the fleet has tag names, which overlayctl 0.4.0 would erase; "
+                                  "export and apply with release " OVERLAY_VERSION);
+  }
   for (const schema::Host& host : spec.hosts()) {
     const inventory::HostEntry* current = inventory.find_host(host.name());
     if (current != nullptr && current->host.reports_ports() && !host.reports_ports()) {
@@ -66,6 +72,14 @@ void check_omitted_settings(const grpc::ServerContext& context,
   }
   for (const schema::Network& network : spec.networks()) {
     const inventory::NetworkEntry* current = inventory.find_network(network.vni());
+    if (current != nullptr && schema::has_connection_rules(current->network) &&
+        !schema::has_connection_rules(network)) {
+      throw inventory::RequestError(
+          inventory::RequestError::kRefused,
+          fmt::format("network '{}' has protocols, 'stateful' or 'audit', which overlayctl 0.4.0 "
+                      "would erase; export and apply with release " OVERLAY_VERSION,
+                      current->network.name()));
+    }
     if (current != nullptr && current->network.loss_repair() && !network.loss_repair()) {
       throw inventory::RequestError(
           inventory::RequestError::kRefused,
