@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
 #include <vector>
 
 #include "datapath/vm_key.h"
+#include "protocol/time.h"
+#include "wire/copy.h"
 #include "wire/sequence_number.h"
 
 namespace overlay::datapath {
@@ -19,7 +22,7 @@ static_assert(sizeof(PrebuiltHeader::bytes) >=
 
 /// The tunnel headers for one VM's frames. The VNI and the tags come from here, never from a frame.
 /// It is immutable, so a held frame keeps the tags that its VM had when it was sent.
-struct Encapsulation {
+struct Encapsulation : std::enable_shared_from_this<Encapsulation> {
   Encapsulation(VmKey source, std::vector<uint32_t> tags, bool may_omit_tags,
                 const wire::CodecTable& codecs, bool has_loss_repair = false)
       : source(source),
@@ -53,6 +56,9 @@ struct Encapsulation {
   bool has_loss_repair;
   std::vector<uint32_t> tags;
   bool may_omit_tags;
+  /// For the SentPacketStore of its worker: the time of the last SentPacket that points to it, or
+  /// kDistantPast while the store has no reference.
+  mutable protocol::Time recorded_at = protocol::kDistantPast;
 };
 
 /// A frame whose MAC addresses have been read once and validated. The guest can still rewrite

@@ -270,11 +270,11 @@ class alignas(64) Peer final : private protocol::RequestSink {
     unstamped_lanes_ |= 1U << lane;
     const size_t outer_size = wire::kOuterHeaderSize + header.size + frame.bytes.size();
     track_packet(path,
-                 {.encapsulation = encapsulation,
+                 {.encapsulation = encapsulation.get(),
                   .sent_at = context_.now,
                   .frame_size = static_cast<uint32_t>(frame.bytes.size()),
-                  .outer_size = static_cast<uint16_t>(outer_size),
-                  .lane = lane},
+                  .lane = lane,
+                  .outer_size = static_cast<uint16_t>(outer_size)},
                  frame);
     if (--heartbeat_countdown_ == 0) [[unlikely]] {
       on_heartbeat_due(protocol::get_format(path));
@@ -283,8 +283,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   }
 
   /// `frame` is what is copied of `packet`.
-  void track_packet(protocol::PathId path, SentPacket packet, const ValidatedFrame& frame) {
-    if (tracker_.add_packet(path, std::move(packet), frame) &&
+  void track_packet(protocol::PathId path, const SentPacket& packet, const ValidatedFrame& frame) {
+    if (tracker_.add_packet(path, packet, frame) &&
         timer_deadline_ > context_.now + LargeFrameCheck::kConfirmationDelay) {
       schedule_now();
     }

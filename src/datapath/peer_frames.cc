@@ -306,9 +306,10 @@ void Peer::resend_frames(const paths::LastFrame& last_frame, Time last_delivery,
                       ValidatedFrame::from_bytes(bytes), accepts_aliases_, /*is_outbound=*/true);
     pool.push(lost_frames[copy.lane],
               lost.receiver != nullptr
-                  ? pool.allocate_for(lost.receiver->key.mac, lost.frame, copy.encapsulation,
-                                      copy.sent_at)
-                  : pool.allocate(lost.frame, copy.encapsulation, source, copy.sent_at));
+                  ? pool.allocate_for(lost.receiver->key.mac, lost.frame,
+                                      copy.encapsulation->shared_from_this(), copy.sent_at)
+                  : pool.allocate(lost.frame, copy.encapsulation->shared_from_this(), source,
+                                  copy.sent_at));
   };
   const Time start_time = context_.lane_record.get_start_time();
   const Time resend_start = std::max(drained_until, context_.now - kMaxHoldTime);

@@ -77,7 +77,7 @@ void Peer::collect_offloaded_frames() {
     context_.update_time();
     track_packet(
         offloaded_lanes_->get_grant(lane).path,
-        {.sent_at = context_.now, .frame_count = frame_count, .lane = lane, .is_offloaded = true},
+        {.sent_at = context_.now, .lane = lane, .is_offloaded = true, .frame_count = frame_count},
         {});
     on_offloaded_frames(lane, frame_count, context_.now);
   });
@@ -91,9 +91,9 @@ void Peer::on_offloaded_packet(const OffloadedPacket& packet) {
   const Time sent_at =
       std::max(packet.sent_at, offloaded_lanes_->get_collected_until() + Duration(1));
   SentPacket record = {.sent_at = sent_at,
-                       .frame_count = packet.segment_count,
                        .lane = packet.lane,
-                       .is_offloaded = true};
+                       .is_offloaded = true,
+                       .frame_count = packet.segment_count};
   ValidatedFrame frame = {};
   // The frame's VM may have been removed since.
   const Vm* source =
@@ -102,12 +102,12 @@ void Peer::on_offloaded_packet(const OffloadedPacket& packet) {
           ? tables_.find_vm({packet.vni, wire::load_mac(&packet.bytes[6])})
           : nullptr;
   if (source != nullptr && source->encapsulation != nullptr) {
-    record.encapsulation = source->encapsulation;
+    record.encapsulation = source->encapsulation.get();
     record.frame_size = packet.frame_size;
     record.outer_size = packet.outer_size;
     frame = ValidatedFrame::from_bytes(packet.bytes);
   }
-  track_packet(offloaded_lanes_->get_grant(packet.lane).path, std::move(record), frame);
+  track_packet(offloaded_lanes_->get_grant(packet.lane).path, record, frame);
   on_offloaded_frames(packet.lane, packet.segment_count, sent_at);
 }
 

@@ -15,6 +15,10 @@ namespace overlay::datapath {
 template <typename Entry, size_t kSize>
 class EntryRing {
  public:
+  /// True if the entries that were appended before get_appended_count() was `count` are replaced.
+  bool are_overwritten(uint64_t count) const { return appended_count_ - count >= kSize; }
+  uint64_t get_appended_count() const { return appended_count_; }
+
   /// The result is overwritten by a later call.
   Entry& append(const Entry& entry) {
     Entry& slot = entries_[appended_count_ % kSize];

@@ -88,8 +88,10 @@ bool DeliveryReport::has_repeat_count(const SentRing& ring, const Key& base_key,
   if (repeat_count >= index && repeat_count - index != base_run_length) {
     return false;
   }
-  for (const SentPacket* packet = ring.head; packet != &last; packet = packet->next, --index) {
-    if (index <= repeat_count + 1 && have_equal_headers(*packet, last) != (index <= repeat_count)) {
+  uint32_t distance = std::min<uint64_t>(index, uint64_t{repeat_count} + 1);
+  for (const SentPacket* packet = ring.find_packet(index - distance).packet; packet != &last;
+       packet = packet->next, --distance) {
+    if (have_equal_headers(*packet, last) != (distance <= repeat_count)) {
       return false;
     }
   }
@@ -132,21 +134,16 @@ std::optional<DeliveryReport::Position> DeliveryReport::find_counted_position(
     const SentPacket* packet = compat::find_digest_end(ring, report_, new_count, last_delivery);
     return packet != nullptr ? std::optional(Position{packet, 1, new_count}) : std::nullopt;
   }
-  uint32_t remaining_count = new_count;
-  uint32_t index = 0;
-  for (const SentPacket* packet = ring.head; packet != nullptr && packet->sent_at <= last_delivery;
-       packet = packet->next, ++index) {
-    if (remaining_count <= packet->frame_count) {
-      const bool is_verified = match_packet(*packet) == remaining_count;
-      if (is_verified ? !has_repeat_count(ring, base_key, *packet, index)
-                      : !is_incomparable(*packet)) {
-        break;
-      }
-      return Position{packet, remaining_count, new_count, is_verified};
-    }
-    remaining_count -= packet->frame_count;
+  const auto [packet, index, earlier_count] = ring.find_frame(new_count - 1);
+  if (packet == nullptr || packet->sent_at > last_delivery) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  const uint32_t frame_count = new_count - earlier_count;
+  const bool is_verified = match_packet(*packet) == frame_count;
+  if (is_verified ? !has_repeat_count(ring, base_key, *packet, index) : !is_incomparable(*packet)) {
+    return std::nullopt;
+  }
+  return Position{packet, frame_count, new_count, is_verified};
 }
 
 std::optional<DeliveryReport::Position> DeliveryReport::find_complete_position(
@@ -154,12 +151,8 @@ std::optional<DeliveryReport::Position> DeliveryReport::find_complete_position(
   if (ring.tail == nullptr || !ring.base_count || !get_count() || !is_counted()) {
     return std::nullopt;
   }
-  uint32_t frame_count = 0;
-  for (const SentPacket* packet = ring.head; packet != nullptr; packet = packet->next) {
-    frame_count += packet->frame_count;
-  }
-  return report_.count() - *ring.base_count - frame_count <= late_count
-             ? std::optional(Position{ring.tail, ring.tail->frame_count, frame_count})
+  return report_.count() - *ring.base_count - ring.frame_count <= late_count
+             ? std::optional(Position{ring.tail, ring.tail->frame_count, ring.frame_count})
              : std::nullopt;
 }
 

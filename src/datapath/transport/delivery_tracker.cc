@@ -119,7 +119,7 @@ bool DeliveryTracker::add_packet(PathId path, SentPacket packet, const Validated
   }
   packet.is_unleased = session_.is_unleased();
   packet.outer_size = packet.is_unleased ? 0 : packet.outer_size;
-  SentPacket& added = store_.add_packet(ring, std::move(packet), frame);
+  SentPacket& added = store_.add_packet(ring, packet, frame);
   if (!added.has_body()) {
     ring.uncopied_until = added.sent_at;
   }
@@ -318,8 +318,7 @@ void DeliveryTracker::abandon_packets(PathId path, Time time, bool are_lost) {
   for (SentPacket* packet = ring.head; packet != nullptr && packet->sent_at <= time;
        packet = packet->next) {
     size_losses_.add_packet(path, *packet, {.is_certain = are_lost && packet->frame_count == 1});
-    ring.large_packet_count -= packet->is_large() ? 1 : 0;
-    packet->outer_size = 0;
+    ring.clear_outer_size(*packet);
   }
 }
 
@@ -518,12 +517,12 @@ void DeliveryTracker::restore(const state::DeliveryTracker& saved, const HeldFra
       const Time sent_at = protocol::read_time(saved_copy.frame().enqueued_at());
       log.offloaded_at = saved_copy.is_offloaded() ? sent_at : log.offloaded_at;
       store_.add_packet(log.ring,
-                        {.encapsulation = encapsulation,
+                        {.encapsulation = encapsulation.get(),
                          .sent_at = sent_at,
                          .frame_size = static_cast<uint32_t>(frame.bytes.size()),
-                         .outer_size = static_cast<uint16_t>(saved_copy.outer_size()),
                          .lane = static_cast<uint8_t>(saved_copy.lane()),
-                         .is_offloaded = saved_copy.is_offloaded()},
+                         .is_offloaded = saved_copy.is_offloaded(),
+                         .outer_size = static_cast<uint16_t>(saved_copy.outer_size())},
                         frame);
     }
   }

@@ -69,7 +69,7 @@ void RepairSender::add_copy(PathState& state,
                             const std::shared_ptr<const Encapsulation>& encapsulation,
                             const ValidatedFrame& frame, size_t outer_size, Time sent_at) {
   context_.sent_packets.add_packet(state.copies,
-                                   {.encapsulation = encapsulation,
+                                   {.encapsulation = encapsulation.get(),
                                     .sent_at = sent_at,
                                     .frame_size = static_cast<uint32_t>(frame.bytes.size()),
                                     .outer_size = static_cast<uint16_t>(outer_size)},
@@ -78,12 +78,8 @@ void RepairSender::add_copy(PathState& state,
 }
 
 void RepairSender::free_copies(PathState& state, uint32_t end_number) {
-  const SentPacket* end = state.copies.head;
-  for (int32_t count = get_sequence_distance(state.get_first_copied(), end_number);
-       count > 0 && end != nullptr; --count) {
-    end = end->next;
-  }
-  context_.sent_packets.free_packets(state.copies, end);
+  const int32_t count = std::max(get_sequence_distance(state.get_first_copied(), end_number), 0);
+  context_.sent_packets.free_packets(state.copies, state.copies.find_packet(count).packet);
 }
 
 bool RepairSender::on_tail_lost(PathId path, const SentPacket& copy) {
@@ -186,7 +182,7 @@ std::deque<RepairSender::Repair> RepairSender::list_repairs(paths::Retransmissio
         get_sequence_distance(first_repairable, number) >= 0) {
       const wire::Bytes bytes = copy->get_bytes();
       repairs.push_back({.number = number,
-                         .encapsulation = copy->encapsulation,
+                         .encapsulation = copy->encapsulation->shared_from_this(),
                          .bytes = {bytes.begin(), bytes.end()},
                          .sent_at = copy->sent_at,
                          .outer_size = copy->outer_size});

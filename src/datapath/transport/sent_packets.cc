@@ -12,7 +12,48 @@ namespace {
 /// An eviction compares all rings, so it frees this much at once.
 constexpr size_t kEvictionBytes = size_t{64} << 10;
 constexpr protocol::Duration kExpiryInterval = std::chrono::milliseconds(100);
-constexpr size_t kPrefaultedBytesPerSize = size_t{512} << 10;
+constexpr size_t kPrefaultedBytes = size_t{1536} << 10;
+/// A report reads at most one chunk of a ring, so a chunk is not made for many more packets.
+constexpr size_t kChunkPacketCount = 16;
+
+SentCounts operator+(const SentCounts& left, const SentCounts& right) {
+  return {left.byte_count + right.byte_count, left.packet_count + right.packet_count,
+          left.frame_count + right.frame_count, left.large_packet_count + right.large_packet_count};
+}
+
+SentCounts operator-(const SentCounts& left, const SentCounts& right) {
+  return {left.byte_count - right.byte_count, left.packet_count - right.packet_count,
+          left.frame_count - right.frame_count, left.large_packet_count - right.large_packet_count};
+}
+
+/// The packet at `index`, in the unit that `kCount` of SentCounts and `kPosition` have.
+template <auto kCount, auto kPosition>
+SentRing::Cursor find_cursor(const SentRing& ring, uint32_t index) {
+  if (index >= ring.*kCount) {
+    return {};
+  }
+  SentRing::Cursor cursor = {ring.tail, ring.packet_count - 1,
+                             ring.frame_count - ring.tail->frame_count};
+  if (index >= cursor.*kPosition) {
+    return cursor;
+  }
+  cursor = {ring.head};
+  for (SentChunk* chunk = ring.first_chunk->next; chunk != nullptr; chunk = chunk->next) {
+    const SentCounts counts = chunk->start_counts - ring.freed_counts;
+    if (counts.*kCount > index) {
+      break;
+    }
+    cursor = {chunk->get_first_packet(), counts.packet_count, counts.frame_count};
+  }
+  while (true) {
+    const SentRing::Cursor next = {cursor.packet->next, cursor.packet_count + 1,
+                                   cursor.frame_count + cursor.packet->frame_count};
+    if (next.*kPosition > index) {
+      return cursor;
+    }
+    cursor = next;
+  }
+}
 
 }  // namespace
 
@@ -39,6 +80,14 @@ CrashLog::LargeFrame SentPacket::describe_frame(wire::Ipv4Address peer,
   return frame;
 }
 
+SentRing::Cursor SentRing::find_packet(uint32_t packet_index) const {
+  return find_cursor<&SentCounts::packet_count, &Cursor::packet_count>(*this, packet_index);
+}
+
+SentRing::Cursor SentRing::find_frame(uint32_t frame_index) const {
+  return find_cursor<&SentCounts::frame_count, &Cursor::frame_count>(*this, frame_index);
+}
+
 void SentPacketStore::evict_old_packets(protocol::Time now) {
   expiry_at_ = now + kExpiryInterval;
   // Backward, because an emptied ring is replaced by the last one.
@@ -48,40 +97,44 @@ void SentPacketStore::evict_old_packets(protocol::Time now) {
       evict_packet(ring);
     }
   }
+  // A packet can be slightly older than one before it, and then outlasts kMaxHoldTime.
+  std::erase_if(encapsulations_, [&](const std::shared_ptr<const Encapsulation>& encapsulation) {
+    const bool is_unused = now - encapsulation->recorded_at > 2 * kMaxHoldTime;
+    encapsulation->recorded_at = is_unused ? protocol::kDistantPast : encapsulation->recorded_at;
+    return is_unused;
+  });
 }
 
 void SentPacketStore::prefault_memory(uint32_t worker_count) {
-  for (const size_t frame_size : {64, 576, 1514}) {
-    const size_t size = sizeof(SentPacket) + frame_size;
-    std::vector<void*> blocks(kPrefaultedBytesPerSize / size / worker_count);
-    for (void*& block : blocks) {
-      block = std::memset(memory_.allocate(size, alignof(SentPacket)), 0, size);
-    }
-    for (void* block : blocks) {
-      memory_.deallocate(block, size, alignof(SentPacket));
-    }
-  }
+  chunks_.prefault_blocks(kPrefaultedBytes / worker_count);
 }
 
-SentPacket& SentPacketStore::add_packet(SentRing& ring, SentPacket packet,
-                                        const ValidatedFrame& frame) {
-  const size_t size = sizeof(SentPacket) + frame.bytes.size();
-  auto* added = new (memory_.allocate(size, alignof(SentPacket))) SentPacket(std::move(packet));
-  added->copied_size = frame.bytes.size();
-  if (!frame.bytes.empty()) {
-    frame.copy_to(reinterpret_cast<uint8_t*>(added + 1), added->copied_size);
-  }
+void SentPacketStore::add_chunk(SentRing& ring, size_t size) {
+  static_assert(sizeof(SentChunk) + get_record_size(wire::kMaxFrameSize) <=
+                ChunkPool::get_size(ChunkPool::kClassCount - 1));
+  // The chunks grow with the ring, so that a peer with one packet needs little memory.
+  const size_t mean_size = (ring.byte_count + size) / (ring.packet_count + 1);
+  const uint8_t size_class = ChunkPool::select_class(
+      sizeof(SentChunk) +
+      std::max(size, std::min<size_t>(ring.byte_count, kChunkPacketCount * mean_size)));
+  auto* block = static_cast<uint8_t*>(chunks_.allocate_block(size_class));
+  auto* chunk = new (block)
+      SentChunk{.start_counts = ring.freed_counts + ring,
+                .crash_entry_count =
+                    crash_log_ != nullptr ? crash_log_->large_frames.get_appended_count() : 0,
+                .size_class = size_class};
   if (ring.head == nullptr) {
     ring.index = rings_.size();
     rings_.push_back(&ring);
+    ring.first_chunk = chunk;
+    ring.head = chunk->get_first_packet();
+  } else {
+    ring.last_chunk->next = chunk;
+    ring.tail->next = chunk->get_first_packet();
   }
-  (ring.head == nullptr ? ring.head : ring.tail->next) = added;
-  ring.tail = added;
-  ring.byte_count += size;
-  ++ring.packet_count;
-  ring.large_packet_count += added->is_large() ? 1 : 0;
-  used_bytes_ += size;
-  return *added;
+  ring.last_chunk = chunk;
+  ring.free_begin = block + sizeof(SentChunk);
+  ring.free_end = block + ChunkPool::get_size(size_class);
 }
 
 void SentPacketStore::shrink_largest_ring() {
@@ -95,23 +148,50 @@ void SentPacketStore::shrink_largest_ring() {
   }
 }
 
-void SentPacketStore::free_packets(SentRing& ring, const SentPacket* end) {
-  while (ring.head != end) {
-    SentPacket* packet = std::exchange(ring.head, ring.head->next);
-    const size_t size = sizeof(SentPacket) + packet->copied_size;
-    ring.byte_count -= size;
-    --ring.packet_count;
-    ring.large_packet_count -= packet->is_large() ? 1 : 0;
-    used_bytes_ -= size;
-    CrashLog::clear_entry(packet->crash_entry, packet->sent_at);
-    packet->~SentPacket();
-    memory_.deallocate(packet, size, alignof(SentPacket));
-    if (ring.head == nullptr) {
-      ring.tail = nullptr;
-      rings_.back()->index = ring.index;
-      rings_[ring.index] = rings_.back();
-      rings_.pop_back();
+void SentPacketStore::subtract_counts(SentRing& ring, const SentCounts& counts) {
+  static_cast<SentCounts&>(ring) = ring - counts;
+  ring.freed_counts = ring.freed_counts + counts;
+  used_bytes_ -= counts.byte_count;
+}
+
+void SentPacketStore::free_first_chunk(SentRing& ring) {
+  SentChunk* const chunk = ring.first_chunk;
+  SentChunk* const next = chunk->next;
+  SentCounts counts = next != nullptr ? next->start_counts - ring.freed_counts : ring;
+  // clear_outer_size() may have passed the end of the chunk.
+  counts.large_packet_count = std::max(static_cast<int32_t>(counts.large_packet_count), 0);
+  SentPacket* const end = next != nullptr ? next->get_first_packet() : nullptr;
+  const uint32_t end_large_count = next != nullptr ? next->start_counts.large_packet_count
+                                                   : (ring.freed_counts + ring).large_packet_count;
+  if (crash_log_ != nullptr && end_large_count != chunk->start_counts.large_packet_count &&
+      (next == nullptr || !crash_log_->large_frames.are_overwritten(next->crash_entry_count))) {
+    for (const SentPacket* packet = ring.head; packet != end; packet = packet->next) {
+      CrashLog::clear_entry(packet->crash_entry, packet->sent_at);
     }
+  }
+  subtract_counts(ring, counts);
+  chunks_.free_block(chunk, chunk->size_class);
+  ring.head = end;
+  ring.first_chunk = next;
+  if (next == nullptr) {
+    ring.tail = nullptr;
+    ring.last_chunk = nullptr;
+    ring.free_begin = ring.free_end = nullptr;
+    rings_.back()->index = ring.index;
+    rings_[ring.index] = rings_.back();
+    rings_.pop_back();
+  }
+}
+
+void SentPacketStore::free_packets(SentRing& ring, const SentPacket* end) {
+  while (ring.head != nullptr && !ring.first_chunk->contains_packet(end)) {
+    free_first_chunk(ring);
+  }
+  for (; ring.head != end; ring.head = ring.head->next) {
+    const SentPacket& packet = *ring.head;
+    CrashLog::clear_entry(packet.crash_entry, packet.sent_at);
+    subtract_counts(ring, {static_cast<uint32_t>(get_record_size(packet.copied_size)), 1,
+                           packet.frame_count, packet.is_large() ? 1U : 0U});
   }
 }
 
