@@ -17,6 +17,8 @@ constexpr size_t kPatternOffsetCount = 256;
 constexpr size_t kFlowIndexOffset = 42;
 constexpr size_t kSequenceOffset = kFlowIndexOffset + 2;
 constexpr size_t kHeaderSize = kSequenceOffset + 4;
+/// A timed frame has its time, and the complement of that, in place of the payload's first bytes.
+constexpr size_t kTimeSize = 8;
 
 struct FrameHeader {
   wire::MacAddress destination;
@@ -86,6 +88,16 @@ void GuestGroup::send_due_frames(uint64_t due_count) {
   }
 }
 
+void GuestGroup::start_timing(double fps) { interval_us_ = 1e6 / fps; }
+
+void GuestGroup::send_scheduled_frames(std::chrono::nanoseconds time) {
+  const auto due_count = static_cast<uint64_t>(
+      static_cast<double>(std::max<int64_t>(time.count(), 0)) / 1e3 / interval_us_);
+  const size_t count =
+      std::min({due_count - offered_count_, kBatchSize, size_t{window_ - in_flight_count_}});
+  offered_count_ += count > 0 ? send_batch(count) : 0;
+}
+
 size_t GuestGroup::send_batch(size_t limit) {
   size_t count = 0;
   for (; count < limit; ++count) {
@@ -101,6 +113,11 @@ size_t GuestGroup::send_batch(size_t limit) {
                          sequence, frame_size});
     std::memcpy(frame + kHeaderSize, &pattern_[get_pattern_offset(flow_index, sequence)],
                 frame_size - kHeaderSize);
+    if (interval_us_ != 0) {
+      const auto time_us =
+          static_cast<uint32_t>(static_cast<double>(offered_count_ + count) * interval_us_);
+      wire::store_big_endian(frame + kHeaderSize, uint64_t{time_us} << 32 | ~time_us);
+    }
     guest.device->commit_frame(frame_size);
     schedule_position_ = (schedule_position_ + 1) % kScheduleSize;
   }
@@ -112,7 +129,7 @@ size_t GuestGroup::send_batch(size_t limit) {
   return count;
 }
 
-void GuestGroup::receive_frames() {
+void GuestGroup::receive_frames(const std::function<std::chrono::nanoseconds()>& read_time) {
   std::array<wire::Bytes, kBatchSize> frames;
   for (size_t guest_index = 0; guest_index < guests_.size(); ++guest_index) {
     FrameDevice& device = *guests_[guest_index].device;
@@ -120,8 +137,9 @@ void GuestGroup::receive_frames() {
     if (count == 0) {
       continue;
     }
+    const uint32_t time_us = interval_us_ != 0 ? read_time().count() / 1000 : 0;
     invalid_count.add(std::ranges::count_if(std::span(frames).first(count), [&](wire::Bytes frame) {
-      return !check_frame(guest_index, frame);
+      return !check_frame(guest_index, frame, time_us);
     }));
     device.release();
     in_flight_count_ -= std::min<size_t>(count, in_flight_count_);
@@ -132,13 +150,14 @@ void GuestGroup::receive_frames() {
 void GuestGroup::reset_window() {
   in_flight_count_ = 0;
   offered_count_ = 0;
+  delays = {};
   for (Flow& flow : flows_) {
     flow.next_received_sequence = flow.next_sent_sequence;
   }
 }
 
-bool GuestGroup::check_frame(size_t guest_index, wire::Bytes frame) {
-  if (frame.size() < kHeaderSize) {
+bool GuestGroup::check_frame(size_t guest_index, wire::Bytes frame, uint32_t time_us) {
+  if (frame.size() < kHeaderSize + kTimeSize) {
     return false;
   }
   const auto flow_index = load_big_endian<uint16_t>(&frame[kFlowIndexOffset]);
@@ -152,10 +171,19 @@ bool GuestGroup::check_frame(size_t guest_index, wire::Bytes frame) {
   write_header(expected.data(),
                {get_local_mac(guests_[guest_index].vm_index), get_remote_mac(flow.peer_index),
                 flow_index, sequence, static_cast<uint16_t>(frame.size())});
+  size_t time_size = 0;
+  if (interval_us_ != 0) {
+    const auto scheduled_us = load_big_endian<uint32_t>(&frame[kHeaderSize]);
+    if (load_big_endian<uint32_t>(&frame[kHeaderSize + 4]) != ~scheduled_us) {
+      return false;
+    }
+    delays.add_delay(time_us - scheduled_us);
+    time_size = kTimeSize;
+  }
   return std::memcmp(frame.data(), expected.data(), kHeaderSize) == 0 &&
-         std::memcmp(frame.data() + kHeaderSize,
-                     &pattern_[get_pattern_offset(flow_index, sequence)],
-                     frame.size() - kHeaderSize) == 0;
+         std::memcmp(frame.data() + kHeaderSize + time_size,
+                     &pattern_[get_pattern_offset(flow_index, sequence) + time_size],
+                     frame.size() - kHeaderSize - time_size) == 0;
 }
 
 }  // namespace overlay::bench

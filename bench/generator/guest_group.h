@@ -1,7 +1,10 @@
 #pragma once
 
+#include <chrono>
+#include <functional>
 #include <vector>
 
+#include "bench/generator/delay_histogram.h"
 #include "bench/generator/frame_device.h"
 
 namespace overlay::bench {
@@ -32,7 +35,14 @@ class alignas(128) GuestGroup {
   /// Open loop: sends toward a total of `due_count` since reset_window(). A frame that finds its
   /// device full is counted in `refused_count`.
   void send_due_frames(uint64_t due_count);
-  void receive_frames();
+  /// From now on, frame `n` since reset_window() is scheduled for the time `n / fps`. It carries
+  /// that time, and its return adds to `delays`.
+  void start_timing(double fps);
+  /// Sends the frames that are scheduled before `time`, as far as the window has room. The others
+  /// follow later, and their delay includes the wait.
+  void send_scheduled_frames(std::chrono::nanoseconds time);
+  /// `read_time` is needed after start_timing().
+  void receive_frames(const std::function<std::chrono::nanoseconds()>& read_time = {});
   /// Gives up on the frames in flight, so that the next frame of each flow is expected.
   void reset_window();
 
@@ -41,6 +51,8 @@ class alignas(128) GuestGroup {
   SharedCounter received_count;
   /// Frames that were corrupted, misdelivered, repeated or out of order, or that followed a gap.
   SharedCounter invalid_count;
+  /// Since reset_window(). Only the group's thread may use it while that runs.
+  DelayHistogram delays;
 
  private:
   struct Flow {
@@ -56,12 +68,14 @@ class alignas(128) GuestGroup {
 
   /// Returns how many of `limit` frames the devices took.
   size_t send_batch(size_t limit);
-  bool check_frame(size_t guest_index, wire::Bytes frame);
+  bool check_frame(size_t guest_index, wire::Bytes frame, uint32_t time_us);
 
   std::vector<Guest> guests_;
   uint32_t window_;
   uint32_t in_flight_count_ = 0;
   uint64_t offered_count_ = 0;
+  /// Between two scheduled frames, or 0 before start_timing().
+  double interval_us_ = 0;
   std::vector<Flow> flows_;
   std::vector<ScheduleEntry> schedule_;
   size_t schedule_position_ = 0;

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <iostream>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -23,6 +24,7 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr int kMaxStartAttemptCount = 100;
 constexpr auto kQuietDuration = 50ms;
+constexpr auto kThreadStartDuration = 10ms;
 constexpr auto kOpenLoopDuration = 100ms;
 
 struct Options {
@@ -40,6 +42,8 @@ struct Options {
       .seed = 1, .flow_count = 50000, .peer_count = 2, .window = 1024, .frame_sizes = {64}};
   bool use_hugepages = false;
   bool has_only_geneve_peers = false;
+  bool has_loss_repair = false;
+  bool measures_delay = false;
   bool searches_loss_free_rate = false;
 };
 
@@ -78,8 +82,9 @@ class Generator {
       uplinks_[index].device =
           open_device(options.uplinks[index], {std::bit_ceil(2 * window), options.use_hugepages});
       devices_.push_back(uplinks_[index].device.get());
-      mirrors_.emplace_back(uplinks_, index, key, request_digests_).has_only_geneve_peers =
-          options.has_only_geneve_peers;
+      Mirror& mirror = mirrors_.emplace_back(uplinks_, index, key);
+      mirror.has_only_geneve_peers = options.has_only_geneve_peers;
+      mirror.has_loss_repair = options.has_loss_repair;
     }
     const size_t group_count = std::min<size_t>(options.guest_thread_count, options.guests.size());
     WorkloadOptions workload = options.workload;
@@ -94,6 +99,9 @@ class Generator {
         guests.push_back({static_cast<uint16_t>(index), devices_.back()});
       }
       groups_.emplace_back(std::move(guests), workload);
+      if (options.measures_delay) {
+        groups_.back().start_timing(options.offered_fps / static_cast<double>(group_count));
+      }
     }
   }
 
@@ -120,6 +128,15 @@ class Generator {
     for (size_t index = 0; options_.switch_cpu && index < get_thread_count(); ++index) {
       result["core_latency_ns"] += measure_latency_ns(*options_.switch_cpu, cpus_[index]) /
                                    static_cast<double>(get_thread_count());
+    }
+    if (options_.measures_delay) {
+      DelayHistogram delays;
+      for (const GuestGroup& group : groups_) {
+        delays.add_histogram(group.delays);
+      }
+      result["delay_p50_us"] = delays.get_quantile_us(0.5);
+      result["delay_p99_us"] = delays.get_quantile_us(0.99);
+      result["delay_p99_9_us"] = delays.get_quantile_us(0.999);
     }
     if (options_.searches_loss_free_rate) {
       result["loss_free_share"] = search_loss_free_share(result["sent_frames"] / result["seconds"]);
@@ -162,7 +179,8 @@ class Generator {
     }
     is_sending_ = true;
     const Sample start = take_sample();
-    phase_start_time_ = Clock::now();
+    // The threads need time to start, which is no delay of the switch.
+    phase_start_time_ = Clock::now() + (options_.measures_delay ? kThreadStartDuration : 0ms);
     std::vector<std::jthread> threads;
     for (size_t index = 0; index < get_thread_count(); ++index) {
       threads.emplace_back([this, index](const std::stop_token& stop) { run_thread(index, stop); });
@@ -197,6 +215,9 @@ class Generator {
   /// With too few CPUs, a thread serves several mirrors and guest groups.
   void run_thread(size_t thread_index, const std::stop_token& stop) {
     pin_thread(cpus_[thread_index]);
+    const std::function<std::chrono::nanoseconds()> read_time = [this] {
+      return Clock::now() - phase_start_time_;
+    };
     for (bool is_sending = true; !stop.stop_requested();) {
       if (is_sending && !is_sending_.load(std::memory_order_relaxed)) {
         is_sending = false;
@@ -209,13 +230,15 @@ class Generator {
           continue;
         }
         GuestGroup& group = groups_[index - mirrors_.size()];
-        if (is_sending && offered_fps_ > 0) {
+        if (is_sending && options_.measures_delay) {
+          group.send_scheduled_frames(read_time());
+        } else if (is_sending && offered_fps_ > 0) {
           const double seconds = Seconds(Clock::now() - phase_start_time_).count();
           group.send_due_frames(std::llround(seconds * offered_fps_) / groups_.size());
         } else if (is_sending) {
           group.send_frames();
         }
-        group.receive_frames();
+        group.receive_frames(read_time);
       }
     }
   }
@@ -250,7 +273,6 @@ class Generator {
 
   const Options& options_;
   std::vector<uint16_t> cpus_ = options_.cpus;
-  RequestDigests request_digests_;
   std::vector<UplinkQueue> uplinks_;
   std::vector<std::unique_ptr<FrameDevice>> guest_devices_;
   std::vector<FrameDevice*> devices_;
@@ -275,7 +297,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--guest-threads", options.guest_thread_count)->check(CLI::Range(1, 64));
   app.add_option("--warm-up-seconds", options.warm_up_seconds)->check(CLI::Range(0.0, 600.0));
   app.add_option("--seconds", options.seconds)->check(CLI::Range(0.01, 600.0));
-  app.add_option("--fps", options.offered_fps, "Send at this rate instead of in a closed loop");
+  auto* fps =
+      app.add_option("--fps", options.offered_fps, "Send at this rate instead of in a closed loop");
   app.add_option("--seed", options.workload.seed);
   app.add_option("--flows", options.workload.flow_count)->check(CLI::Range(64, 65535));
   app.add_option("--peers", options.workload.peer_count)->check(CLI::Range(1, 65535));
@@ -284,6 +307,9 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--sizes", options.workload.frame_sizes)->check(CLI::Range(60, 1514));
   app.add_flag("--open-loop", options.searches_loss_free_rate, "Search for the loss-free rate");
   app.add_flag("--only-geneve-peers", options.has_only_geneve_peers, "Not every other peer");
+  app.add_flag("--loss-repair", options.has_loss_repair, "Geneve frames have a sequence option");
+  app.add_flag("--delay", options.measures_delay, "Measure the round trip of every frame")
+      ->needs(fps);
   app.add_flag("--hugepages", options.use_hugepages);
 }
 

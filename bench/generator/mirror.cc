@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "bench/generator/addressing.h"
-#include "protocol/transport/path_mtu.h"
-#include "wire/frame_digest.h"
+#include "wire/copy.h"
 #include "wire/headers.h"
+#include "wire/sequence_number.h"
 
 namespace overlay::bench {
 namespace {
@@ -23,9 +23,8 @@ void swap_fields(uint8_t* output, const uint8_t* input) {
 
 }  // namespace
 
-Mirror::Mirror(std::span<UplinkQueue> queues, size_t queue_index, const wire::ControlKey& key,
-               RequestDigests& request_digests)
-    : queues_(queues), queue_index_(queue_index), key_(key), request_digests_(request_digests) {}
+Mirror::Mirror(std::span<UplinkQueue> queues, size_t queue_index, const wire::ControlKey& key)
+    : queues_(queues), queue_index_(queue_index), key_(key) {}
 
 void Mirror::reflect_packets() {
   UplinkQueue& own_queue = queues_[queue_index_];
@@ -73,7 +72,8 @@ std::optional<Mirror::TunnelPacket> Mirror::check_packet(wire::Bytes bytes) {
   const uint32_t vni = wire::load_big_endian<uint32_t>(tunnel + 4) >> 8;
   const bool is_control = vni == wire::kManagementVni;
   const bool has_tags = is_geneve && !is_control;
-  const uint8_t* inner = tunnel + kBaseTunnelHeaderSize + (has_tags ? kTagOption.size() : 0);
+  const size_t options_size = kTagOption.size() + (has_loss_repair ? wire::kSequenceOptionSize : 0);
+  const uint8_t* inner = tunnel + kBaseTunnelHeaderSize + (has_tags ? options_size : 0);
   const uint32_t peer_index = datagram->ip.destination - kFirstPeerAddress;
   if (is_control) {
     inner += is_geneve ? (tunnel[0] & 0x3FU) * 4 : 0;
@@ -81,7 +81,7 @@ std::optional<Mirror::TunnelPacket> Mirror::check_packet(wire::Bytes bytes) {
   } else {
     frame_counts[is_geneve ? wire::kGeneve : wire::kVxlan].add(1);
     const bool is_header_valid =
-        is_geneve ? tunnel[0] == kTagOption.size() / 4 &&
+        is_geneve ? tunnel[0] == options_size / 4 &&
                         std::memcmp(tunnel + kBaseTunnelHeaderSize, kTagOption.data(),
                                     kTagOption.size()) == 0
                   : datagram->destination_port == wire::kFormatInfo[wire::kVxlan].udp_port;
@@ -95,12 +95,8 @@ std::optional<Mirror::TunnelPacket> Mirror::check_packet(wire::Bytes bytes) {
       queues_.size() == 1 ? 0
                           : wire::select_receive_worker(datagram->ip.destination,
                                                         datagram->source_port, queues_.size());
-  return TunnelPacket{bytes,
-                      peer_index,
-                      static_cast<uint16_t>(inner - bytes.data()),
-                      static_cast<uint8_t>(datagram->source_port % wire::kLaneCount),
-                      static_cast<uint8_t>(queue_index),
-                      is_control};
+  return TunnelPacket{bytes, peer_index, static_cast<uint16_t>(inner - bytes.data()),
+                      static_cast<uint8_t>(queue_index), is_control};
 }
 
 void Mirror::send_reflection(const TunnelPacket& packet, FrameDevice& device) {
@@ -110,7 +106,7 @@ void Mirror::send_reflection(const TunnelPacket& packet, FrameDevice& device) {
     return;
   }
   const uint8_t* input = packet.bytes.data();
-  std::memcpy(output, input, packet.bytes.size());
+  wire::copy_bytes(output, packet.bytes);
   swap_fields<6>(output, input);
   swap_fields<4>(output + kOuterAddressOffset, input + kOuterAddressOffset);
   if (packet.is_control) {
@@ -119,19 +115,8 @@ void Mirror::send_reflection(const TunnelPacket& packet, FrameDevice& device) {
     wire::store_big_endian<uint16_t>(output + kUdpChecksumOffset, 0);
   } else {
     swap_fields<6>(output + packet.inner_offset, input + packet.inner_offset);
-    if (const size_t outer_size = packet.bytes.size() - wire::kEthernetHeaderSize;
-        outer_size > protocol::kBasePathMtu) {
-      get_digests(packet.peer_index)[packet.lane] +=
-          wire::hash_large_frame(input + packet.inner_offset, outer_size);
-    }
   }
   device.commit_frame(packet.bytes.size());
-}
-
-LaneDigests& Mirror::get_digests(uint32_t peer_index) {
-  const size_t index = get_mac_index(peer_index);
-  digests_.resize(std::max(digests_.size(), index + 1));
-  return digests_[index];
 }
 
 void Mirror::reflect_control_message(uint32_t peer_index, wire::MutableBytes frame) {
@@ -140,14 +125,6 @@ void Mirror::reflect_control_message(uint32_t peer_index, wire::MutableBytes fra
   if (!message) {
     invalid_count.add(1);
     return;
-  }
-  const RequestDigests::Key request = {peer_index,      static_cast<uint8_t>(message->type) & ~1U,
-                                       message->worker, message->lane,
-                                       message->format, message->nonce};
-  if (const std::lock_guard lock(request_digests_.mutex); wire::is_reply(message->type)) {
-    message->lane_digests = request_digests_.digests[request];
-  } else {
-    request_digests_.digests[request] = get_digests(peer_index);
   }
   if (wire::is_reply(message->type) && !has_only_geneve_peers && !is_geneve_peer(peer_index)) {
     // This peer answers as a host at the legacy stage does.

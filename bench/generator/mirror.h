@@ -4,7 +4,6 @@
 // MTU protocol, in both roles, against its own reflection.
 #pragma once
 
-#include <map>
 #include <mutex>
 #include <vector>
 
@@ -28,29 +27,17 @@ struct alignas(128) UplinkQueue {
   void unlock() { is_locked.clear(std::memory_order_release); }
 };
 
-using LaneDigests = decltype(wire::ControlMessage::lane_digests);
-
-/// A reply reports digests of the large frames that its sender has received. The host's own cover
-/// the reflected frames, so the mirrors replace them with those of the originals, as they were
-/// when the request passed. A reply may come through another queue than its request.
-struct RequestDigests {
-  /// The peer index, and the request's type, worker, lane, format and nonce.
-  using Key = std::tuple<uint32_t, uint8_t, uint8_t, uint8_t, uint8_t, uint64_t>;
-
-  std::mutex mutex;
-  std::map<Key, LaneDigests> digests;
-};
-
 /// Reflects the packets of one uplink queue.
 class alignas(128) Mirror {
  public:
-  Mirror(std::span<UplinkQueue> queues, size_t queue_index, const wire::ControlKey& key,
-         RequestDigests& request_digests);
+  Mirror(std::span<UplinkQueue> queues, size_t queue_index, const wire::ControlKey& key);
 
   void reflect_packets();
 
   /// Otherwise only those of is_geneve_peer() accept Geneve.
   bool has_only_geneve_peers = false;
+  /// Geneve frames have a sequence option behind their tags.
+  bool has_loss_repair = false;
 
   std::array<SharedCounter, wire::kFormatCount> frame_counts;
   SharedCounter control_count;
@@ -62,22 +49,17 @@ class alignas(128) Mirror {
     wire::Bytes bytes;
     uint32_t peer_index;
     uint16_t inner_offset;
-    uint8_t lane;
     uint8_t queue_index;
     bool is_control;
   };
 
   std::optional<TunnelPacket> check_packet(wire::Bytes bytes);
   void send_reflection(const TunnelPacket& packet, FrameDevice& device);
-  LaneDigests& get_digests(uint32_t peer_index);
   void reflect_control_message(uint32_t peer_index, wire::MutableBytes frame);
 
   std::span<UplinkQueue> queues_;
   size_t queue_index_;
   wire::ControlKey key_;
-  RequestDigests& request_digests_;
-  /// By peer index.
-  std::vector<LaneDigests> digests_;
   std::vector<TunnelPacket> packets_;
 };
 

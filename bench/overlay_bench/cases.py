@@ -25,12 +25,14 @@ class Setup:
     has_firewall: bool = False
     # The uplink between two hosts segments like a NIC, and its receiver runs GRO.
     has_wire_uplink: bool = False
+    # Every network has that setting.
+    has_loss_repair: bool = False
     worker_count: int = 1
     guest_thread_count: int = 2
     # See generator/cpu_placement.h.
     uses_nearest_cpus: bool = True
-    workload: Literal["frames", "tcp", "ping", "stall"] = "frames"
-    # What happens to both hosts during the workload "stall".
+    workload: Literal["frames", "delay", "tcp", "ping", "stall"] = "frames"
+    # What happens to the hosts during the workload "stall" or "delay".
     event: Literal["switch", "adoption", "handover", None] = None
     # A constant rate, at which only the forwarding process is charged. 0 saturates the switch.
     offered_fps: int = 0
@@ -53,6 +55,8 @@ class Case:
     peer_name: str
     ours: Setup
     peer: Setup
+    # By name: the further sides that run in each round.
+    other_sides: tuple[tuple[str, Setup], ...] = ()
 
 
 def _compare_with_ovs(name: str, ours: Setup) -> Case:
@@ -121,12 +125,18 @@ def list_cases(has_vpp: bool = False) -> list[Case]:
     tcp = adopted.replace(workload="tcp", vm_count=1)
     vhost_tcp = tcp.replace(port="vhost-user", counts_guest_time=False)
     light = wide.replace(offered_fps=7500, min_warm_up_s=3)
+    delay = small.replace(workload="delay")
     compare_with_userspace = _compare_with_vpp if has_vpp else _compare_with_ovs
     return [
         compare_with_userspace("vhost-64", small),
         compare_with_userspace("vhost-size-mix", mix),
         compare_with_userspace("vhost-1400", large),
         compare_with_userspace("vhost-400-peers", wide),
+        Case("vhost-64-loss-repair", "overlayd without it", small.replace(has_loss_repair=True),
+             small),
+        compare_with_userspace("vhost-64-delay", delay),
+        Case("vhost-64-delay-switch", "overlayd without a switch", delay.replace(event="switch"),
+             delay),
         _compare_with_kernel("adopted-64", adopted),
         _compare_with_kernel("adopted-400-peers", adopted_wide),
         _compare_with_kernel("adopted-tcp", tcp),
@@ -151,3 +161,21 @@ def list_cases(has_vpp: bool = False) -> list[Case]:
         Case("mixed-formats", "overlayd, all VXLAN", small, small.replace(is_mixed=False)),
         Case("4-workers", "overlayd, 1 worker", parallel.replace(worker_count=4), parallel),
     ]
+
+
+def list_userspace_table(has_vpp: bool, has_baseline: bool) -> list[Case]:
+    """The rows of docs/performance.md's table of vhost-user ports, with all their sides."""
+    names = ("vhost-64", "vhost-size-mix", "vhost-1400", "vhost-400-peers", "vhost-tcp",
+             "4-workers", "vhost-64-loss-repair", "vhost-64-delay", "vhost-64-delay-switch")
+    cases_by_name = {case.name: case for case in list_cases(has_vpp)}
+    rows = []
+    for case in (cases_by_name[name] for name in names):
+        sides = []
+        if case.peer.switch == "vpp":
+            ovs = _compare_with_ovs(case.name, case.ours)
+            sides.append((ovs.peer_name, ovs.peer))
+        # An earlier build's generator may lack the options of the other rows.
+        if has_baseline and not case.ours.has_loss_repair and case.ours.workload != "delay":
+            sides.append(("baseline", case.ours.replace(is_baseline=True)))
+        rows.append(dataclasses.replace(case, other_sides=tuple(sides)))
+    return rows

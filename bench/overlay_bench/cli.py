@@ -17,10 +17,11 @@ from typing import Any
 from overlay_lab import sandbox
 from overlay_lab.errors import LabError
 
-from .cases import Case, Setup, list_cases
-from .frame_rate import measure_frame_rate
+from .cases import Case, Setup, list_cases, list_userspace_table
+from .frame_rate import measure_delay, measure_frame_rate
 from .linux_guests import measure_round_trip, measure_stall, measure_tcp_streams
 from .overlay_switch import read_counters
+from .table import format_table
 from .trial import Measurement, Settings, Trial
 
 HUGEPAGE_COUNT_PATH = Path("/proc/sys/vm/nr_hugepages")
@@ -28,7 +29,7 @@ HUGEPAGE_COUNT_PATH = Path("/proc/sys/vm/nr_hugepages")
 HUGEPAGE_COUNT = 1024
 SETUP_TIMEOUT_S = 90
 WORKLOADS = {"frames": measure_frame_rate, "tcp": measure_tcp_streams, "ping": measure_round_trip,
-             "stall": measure_stall}
+             "stall": measure_stall, "delay": measure_delay}
 
 
 def _parse_arguments(root_directory: Path) -> argparse.Namespace:
@@ -41,6 +42,9 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
                         choices=[case.name for case in list_cases()],
                         help="run only this case; may be repeated. Names: %(choices)s")
     parser.add_argument("--prefix", default="", help="run only the cases whose names begin so")
+    parser.add_argument("--userspace-table", action="store_true",
+                        help="run the vhost-user rows of docs/performance.md, each against its "
+                        "peer, OVS-DPDK and any --baseline, and print that table")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each side (%(default)s)")
     parser.add_argument("--seconds", type=float, help="length of a run (2, or 1 with --quick)")
     parser.add_argument("--window", type=int, default=1024,
@@ -72,6 +76,8 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
         for name in ("bench-generator", "overlayd", "overlay-controller", "overlayctl"):
             if not (directory / name).exists():
                 parser.error(f"{directory / name} does not exist; run make first")
+    if arguments.userspace_table and arguments.only:
+        parser.error("--userspace-table needs all sides, so it cannot be used with --only")
     if not any(_select_cases(arguments)):
         parser.error(f"no selected case begins with {arguments.prefix}")
     if arguments.vpp and not (arguments.vpp / "bin" / "vpp").exists():
@@ -82,11 +88,13 @@ def _parse_arguments(root_directory: Path) -> argparse.Namespace:
 
 
 def _select_cases(arguments: argparse.Namespace) -> Iterator[Case]:
-    cases = [case for case in list_cases(has_vpp=arguments.vpp is not None)
+    has_vpp = arguments.vpp is not None
+    cases = [case for case in (list_userspace_table(has_vpp, arguments.baseline is not None)
+                               if arguments.userspace_table else list_cases(has_vpp))
              if case.name in (arguments.case or [case.name])
              and case.name.startswith(arguments.prefix)]
     for case in cases[:1] if arguments.quick else cases:
-        if arguments.baseline:
+        if arguments.baseline and not arguments.userspace_table:
             yield Case(case.name, "baseline", case.ours, case.ours.replace(is_baseline=True))
         elif arguments.ovs_setting:
             yield dataclasses.replace(
@@ -121,6 +129,10 @@ def _format_run(run: Measurement) -> str:
     details = run.details
     if "round_trip_ms" in details:
         return f"{details['round_trip_ms']:.3f} ms"
+    if "delay_p99_9_us" in details:
+        return (f"p50 {details['delay_p50_us']:.0f}, p99 {details['delay_p99_us']:.0f} and p99.9 "
+                f"{details['delay_p99_9_us']:.0f} µs at {2 * details['offered_fps'] / 1e6:.2f} M "
+                f"frames/s, {details.get('lane_switches', 0):.0f} lane switches")
     if "longest_stall_ms" in details:
         return (f"longest stall {details['longest_stall_ms']:.1f} ms at "
                 f"{details['bits_per_second'] / 1e9:.1f} Gbit/s, {details['retransmits']:.0f} "
@@ -140,24 +152,30 @@ def _format_run(run: Measurement) -> str:
     return f"{run.fps_per_core / 1e6:.3f} M frames/s per core ({', '.join(notes)})"
 
 
+def _describe_runs(runs: Sequence[Measurement]) -> list[dict[str, float]]:
+    return [{"fps_per_core": run.fps_per_core, "cores": run.core_count, **run.details}
+            for run in runs]
+
+
 def _summarize_runs(side: str, runs: Sequence[Measurement]) -> dict[str, Any]:
     return {f"{side}_fps_per_core": statistics.median(run.fps_per_core for run in runs),
             f"{side}_fps": statistics.median(run.fps for run in runs),
-            f"{side}_runs": [{"fps_per_core": run.fps_per_core, "cores": run.core_count,
-                              **run.details} for run in runs]}
+            f"{side}_runs": _describe_runs(runs)}
 
 
 async def _run_case(settings: Settings, case: Case, arguments: argparse.Namespace
                     ) -> dict[str, Any]:
-    """Runs the two sides alternately. Each repeat has its own traffic, the same for both."""
+    """Runs the sides alternately. Each repeat has its own traffic, the same for all."""
     setups = {side: setup for side, setup in (("ours", case.ours), ("peer", case.peer))
               if arguments.only in (None, side)}
-    runs: dict[str, list[Measurement]] = {side: [] for side in setups}
+    names = {"ours": "overlayd", "peer": case.peer_name}
+    all_setups = {**setups, **dict(case.other_sides)}
+    runs: dict[str, list[Measurement]] = {side: [] for side in all_setups}
     row: dict[str, Any] = {"case": case.name, "peer": case.peer_name, "ours_fps_per_core": None,
                            "peer_fps_per_core": None, "ratio": None}
     for repeat in range(arguments.repeats):
-        for side, setup in setups.items():
-            label = f"{case.name}, {'overlayd' if side == 'ours' else case.peer_name}"
+        for side, setup in all_setups.items():
+            label = f"{case.name}, {names.get(side, side)}"
             try:
                 run = await _run_trial(settings, setup, seed=100 * (repeat + 1))
             except LabError as error:
@@ -167,6 +185,7 @@ async def _run_case(settings: Settings, case: Case, arguments: argparse.Namespac
             print(f"{label}: {_format_run(run)}", flush=True)
     for side in setups:
         row.update(_summarize_runs(side, runs[side]))
+    row["other_runs"] = {name: _describe_runs(runs[name]) for name, _ in case.other_sides}
     if not arguments.only:
         row["ratio"] = row["ours_fps_per_core"] / row["peer_fps_per_core"]
         row["throughput_ratio"] = row["ours_fps"] / row["peer_fps"]
@@ -194,6 +213,8 @@ def _run_cases(arguments: argparse.Namespace) -> int:
         if arguments.report:
             report = {"version": 1, "cpu_count": len(settings.cpus), "rows": rows}
             arguments.report.write_text(json.dumps(report, indent=2) + "\n")
+    if arguments.userspace_table:
+        print(format_table(rows), end="")
     return int(any("error" in row for row in rows))
 
 

@@ -114,8 +114,8 @@ def _format_inventory(trial: Trial) -> str:
                             "[[host]]") for peer in range(setup.peer_count)]
     for vm in range(setup.vm_count):
         shared = {"network": f"n{vm}", "tags": addressing.TAGS}
-        tables.append(format_table({"name": f"n{vm}", "vni": addressing.FIRST_VNI + vm},
-                                   "[[network]]"))
+        tables.append(format_table({"name": f"n{vm}", "vni": addressing.FIRST_VNI + vm,
+                                    "loss_repair": setup.has_loss_repair or None}, "[[network]]"))
         tables.append(format_table(
             {"name": f"vm{vm}", "host": "host", "mac": addressing.get_local_mac(vm), **shared,
              **get_port_settings(setup, vm)}, "[[vm]]"))

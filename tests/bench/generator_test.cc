@@ -62,6 +62,24 @@ TEST(GuestGroupTest, OnlyIntactFramesInOrderAreValid) {
   }
 }
 
+TEST(GuestGroupTest, DelayCountsFromTheScheduledTimeOfAFrameThatTheWindowHeldBack) {
+  using namespace std::chrono_literals;
+  MemoryDevice device;
+  GuestGroup group({{0, &device}},
+                   {.flow_count = 1, .peer_count = 1, .window = 1, .frame_sizes = {64}});
+  group.start_timing(/*fps=*/1000);
+  for (const auto time : {10ms, 20ms}) {
+    group.send_scheduled_frames(time);
+    ASSERT_EQ(device.output.size(), 1);
+    device.input = std::exchange(device.output, {});
+    std::swap_ranges(&device.input[0][0], &device.input[0][6], &device.input[0][6]);
+    group.receive_frames([&] { return time + 1ms; });
+  }
+  EXPECT_EQ(group.invalid_count.get(), 0);
+  EXPECT_EQ(group.delays.get_quantile_us(0.5), 11000);
+  EXPECT_EQ(group.delays.get_quantile_us(1), 20000);
+}
+
 uint64_t count_invalid_packets(const Buffer& tunnel_header, wire::Format format,
                                uint32_t peer_index) {
   std::array<UplinkQueue, 1> queues;
@@ -74,8 +92,7 @@ uint64_t count_invalid_packets(const Buffer& tunnel_header, wire::Format format,
                        .add_ethernet()
                        .build()};
   queues[0].device = std::move(device);
-  RequestDigests digests;
-  Mirror mirror(queues, 0, {}, digests);
+  Mirror mirror(queues, 0, {});
   mirror.reflect_packets();
   return mirror.invalid_count.get();
 }
