@@ -29,6 +29,7 @@ namespace overlay::datapath {
   X(kTooBigLate, "too_big_late", "Too-big signals for frames sent before a path's MTU fell")      \
   X(kTooBigSuspected, "too_big_suspected", "Large frames lost on a path that carries them now")   \
   X(kHeaderLogOverflow, "header_log_overflow", "Large frames sent without keeping their headers") \
+  X(kCopiesEvicted, "copies_evicted", "Unacknowledged copies given up for lack of memory")        \
   X(kControlSent, "control_sent", "Control messages sent")                                        \
   X(kControlReceived, "control_received", "Authentic control messages received")                  \
   X(kLaneSwitches, "lane_switches", "Lanes that changed format")                                  \

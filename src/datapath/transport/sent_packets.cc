@@ -144,6 +144,7 @@ void SentPacketStore::shrink_largest_ring() {
       victim.byte_count - std::min<size_t>(kEvictionBytes, victim.byte_count);
   while (victim.byte_count > remaining_bytes) {
     counters_[kHeaderLogOverflow] += victim.head->is_large() ? 1 : 0;
+    ++counters_[kCopiesEvicted];
     evict_packet(victim);
   }
 }
