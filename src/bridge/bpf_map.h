@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "common/system_error.h"
 
@@ -28,11 +29,20 @@ class HashMap {
 
   std::map<Key, Value> list_entries() const {
     std::map<Key, Value> entries;
-    Key key{};
-    for (const Key* previous = nullptr; bpf_map_get_next_key(map_.get(), previous, &key) == 0;
-         previous = &key) {
-      if (Value value{}; bpf_map_lookup_elem(map_.get(), &key, &value) == 0) {
-        entries[key] = value;
+    // A batch must have room for a whole bucket.
+    constexpr uint32_t kBatchSize = 256;
+    std::vector<Key> keys(kBatchSize);
+    std::vector<Value> values(kBatchSize);
+    uint32_t next_bucket = 0;
+    for (int result = 0; result == 0;) {
+      uint32_t count = kBatchSize;
+      result = bpf_map_lookup_batch(map_.get(), &next_bucket, &next_bucket, keys.data(),
+                                    values.data(), &count, nullptr);
+      if (result != -ENOENT) {
+        common::check_system_call(result, "read a map of the classifier");
+      }
+      for (uint32_t index = 0; index < count; ++index) {
+        entries[keys[index]] = values[index];
       }
     }
     return entries;

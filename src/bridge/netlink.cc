@@ -138,6 +138,16 @@ int append_link(nl_msg* message, void* links) {
   return NL_OK;
 }
 
+/// Returns a libnl error code.
+int query_link(nl_sock* socket, int ifindex, const char* name, std::vector<Link>& links) {
+  nl_msg* request = nullptr;
+  int result = rtnl_link_build_get_request(ifindex, name, &request);
+  result = result < 0 ? result : nl_send_auto(socket, request);
+  nlmsg_free(request);
+  result = result < 0 ? result : receive_entries(socket, append_link, &links);
+  return result < 0 ? result : nl_wait_for_ack(socket);
+}
+
 int append_namespace_id(nl_msg* message, void* ids) {
   const nlattr* id = nlmsg_find_attr(nlmsg_hdr(message), sizeof(rtgenmsg), NETNSA_NSID);
   static_cast<std::vector<int>*>(ids)->push_back(nla_get_s32(id));
@@ -308,39 +318,79 @@ uint64_t Attributes::get_integer(uint16_t type) const {
 
 LinkMonitor::LinkMonitor() {
   constexpr std::string_view kOperation = "subscribe to changes of network devices";
-  check_netlink_result(
-      nl_socket_add_memberships(socket_.get(), RTNLGRP_LINK, RTNLGRP_IPV4_IFADDR, RTNLGRP_TC, 0),
-      kOperation);
+  check_netlink_result(nl_socket_add_memberships(socket_.get(), RTNLGRP_LINK, RTNLGRP_IPV4_IFADDR,
+                                                 RTNLGRP_IPV6_IFADDR, RTNLGRP_TC, 0),
+                       kOperation);
   check_netlink_result(nl_socket_set_nonblocking(socket_.get()), kOperation);
+  // About 2,000 notifications. An overflow costs only a dump.
+  constexpr int kBufferSize = 4 << 20;
+  setsockopt(get_descriptor(), SOL_SOCKET, SO_RCVBUFFORCE, &kBufferSize, sizeof kBufferSize);
 }
 
 bool LinkMonitor::consume_changes() {
-  bool has_changed = false;
-  while (recv(get_descriptor(), nullptr, 0, MSG_TRUNC) >= 0 || errno == ENOBUFS) {
-    has_changed = true;
+  Notifications notifications;
+  read_notifications(notifications);
+  return !notifications.empty();
+}
+
+void LinkMonitor::read_notifications(Notifications& notifications) {
+  // The start of a datagram. One about tc can have a second message, about the same device.
+  struct {
+    nlmsghdr header;
+    union {
+      ifinfomsg link;
+      ifaddrmsg address;
+      tcmsg traffic_control;
+    };
+  } message{};
+  while (true) {
+    if (recv(get_descriptor(), &message, sizeof message, 0) < 0) {
+      if (errno != ENOBUFS) {
+        return;
+      }
+      notifications.has_overflow = true;
+    } else if (const int type = message.header.nlmsg_type; type <= RTM_SETLINK) {
+      notifications.ifindexes.insert(message.link.ifi_index);
+    } else if (type <= RTM_GETADDR) {
+      notifications.has_address_change |= message.address.ifa_scope == RT_SCOPE_UNIVERSE;
+    } else if (type < RTM_NEWACTION && message.traffic_control.tcm_ifindex > 0) {
+      notifications.ifindexes.insert(message.traffic_control.tcm_ifindex);
+    } else if (type < RTM_NEWACTION) {
+      // The filter is in a block that any devices may share.
+      notifications.has_overflow = true;
+    }
   }
-  return has_changed;
 }
 
 std::vector<Link> Netlink::list_links() {
   std::vector<Link> links = dump_entries<Link>(socket_.get(), RTM_GETLINK, ifinfomsg{}, append_link,
                                                "list network devices");
+  std::map<int, LinkAddresses> addresses = list_addresses();
+  for (Link& link : links) {
+    link.addresses = std::move(addresses[link.ifindex].ipv4);
+    link.address_texts = std::move(addresses[link.ifindex].texts);
+  }
+  return links;
+}
+
+std::map<int, LinkAddresses> Netlink::list_addresses() {
+  std::map<int, LinkAddresses> addresses;
   visit_objects<rtnl_addr>(
       [&](nl_cache** cache) { return rtnl_addr_alloc_cache(socket_.get(), cache); },
       "list addresses",
       [&](rtnl_addr* address) {
-        const auto link = std::ranges::find(links, rtnl_addr_get_ifindex(address), &Link::ifindex);
-        if (link == links.end() || rtnl_addr_get_scope(address) != RT_SCOPE_UNIVERSE) {
+        if (rtnl_addr_get_scope(address) != RT_SCOPE_UNIVERSE) {
           return;
         }
+        LinkAddresses& entry = addresses[rtnl_addr_get_ifindex(address)];
         nl_addr* local = rtnl_addr_get_local(address);
         std::array<char, 64> text{};
-        link->address_texts.emplace_back(nl_addr2str(local, text.data(), text.size()));
+        entry.texts.emplace_back(nl_addr2str(local, text.data(), text.size()));
         if (rtnl_addr_get_family(address) == AF_INET) {
-          link->addresses.push_back(load_big_endian(nl_addr_get_binary_addr(local), 4));
+          entry.ipv4.push_back(load_big_endian(nl_addr_get_binary_addr(local), 4));
         }
       });
-  return links;
+  return addresses;
 }
 
 std::vector<Link> Netlink::list_ports(int master_ifindex) {
@@ -350,16 +400,20 @@ std::vector<Link> Netlink::list_ports(int master_ifindex) {
 }
 
 Link Netlink::get_link(const std::string& name) {
-  const std::string operation = "query network device " + name;
-  nl_msg* request = nullptr;
-  check_netlink_result(rtnl_link_build_get_request(0, name.c_str(), &request), operation);
-  const int result = nl_send_auto(socket_.get(), request);
-  nlmsg_free(request);
-  check_netlink_result(result, operation);
   std::vector<Link> links;
-  check_netlink_result(receive_entries(socket_.get(), append_link, &links), operation);
-  check_netlink_result(nl_wait_for_ack(socket_.get()), operation);
+  check_netlink_result(query_link(socket_.get(), 0, name.c_str(), links),
+                       "query network device " + name);
   return links.at(0);
+}
+
+std::optional<Link> Netlink::find_link(int ifindex) {
+  std::vector<Link> links;
+  const int result = query_link(socket_.get(), ifindex, nullptr, links);
+  if (result == -NLE_NODEV) {
+    return std::nullopt;
+  }
+  check_netlink_result(result, fmt::format("query network device {}", ifindex));
+  return std::move(links.at(0));
 }
 
 uint32_t Netlink::exchange_mtu(const Link& link, uint32_t mtu) {
@@ -494,25 +548,25 @@ void Netlink::delete_link(int ifindex) {
 
 std::vector<std::string> Netlink::list_qdiscs(int ifindex) {
   std::vector<std::string> kinds;
-  for (const auto& [qdisc_ifindex, kind] : list_all_qdiscs()) {
-    if (qdisc_ifindex == ifindex) {
-      kinds.push_back(kind);
-    }
-  }
-  return kinds;
-}
-
-std::multimap<int, std::string> Netlink::list_all_qdiscs() {
-  std::multimap<int, std::string> kinds;
   visit_objects<rtnl_tc>(
       [&](nl_cache** cache) { return rtnl_qdisc_alloc_cache(socket_.get(), cache); }, "list qdiscs",
-      [&](rtnl_tc* qdisc) { kinds.emplace(rtnl_tc_get_ifindex(qdisc), rtnl_tc_get_kind(qdisc)); });
+      [&](rtnl_tc* qdisc) {
+        if (rtnl_tc_get_ifindex(qdisc) == ifindex) {
+          kinds.emplace_back(rtnl_tc_get_kind(qdisc));
+        }
+      });
   return kinds;
 }
 
 std::optional<uint64_t> Netlink::get_shaper_backlog(int ifindex) {
   constexpr std::array<std::string_view, 6> kWorkConservingKinds = {
       "noqueue", "pfifo_fast", "fq_codel", "mq", "ingress", "clsact"};
+  // Linux dumps the qdiscs of all devices or none. Of these kinds, only mq has children.
+  if (const std::optional<Link> link = find_link(ifindex);
+      !link || (link->root_qdisc != "mq" &&
+                std::ranges::count(kWorkConservingKinds, link->root_qdisc) != 0)) {
+    return std::nullopt;
+  }
   std::optional<uint64_t> packet_count;
   visit_objects<rtnl_tc>(
       [&](nl_cache** cache) { return rtnl_qdisc_alloc_cache(socket_.get(), cache); }, "list qdiscs",
@@ -548,16 +602,15 @@ std::vector<uint32_t> Netlink::list_filter_handles(int ifindex, bool includes_in
   return handles;
 }
 
-std::vector<FdbEntry> Netlink::list_fdb_entries() {
-  std::vector<DumpedFdbEntry> dump =
-      dump_entries<DumpedFdbEntry>(socket_.get(), RTM_GETNEIGH, ndmsg{.ndm_family = AF_BRIDGE},
-                                   append_fdb_entry, "list forwarding entries");
+std::vector<FdbEntry> Netlink::list_fdb_entries(int port_ifindex) {
+  // Without strict checking, Linux takes the filter from the header of a link request.
+  std::vector<DumpedFdbEntry> dump = dump_entries<DumpedFdbEntry>(
+      socket_.get(), RTM_GETNEIGH, ifinfomsg{.ifi_family = AF_BRIDGE, .ifi_index = port_ifindex},
+      append_fdb_entry, "list forwarding entries");
   std::map<int, uint16_t> vlan_by_bridge;
-  if (const std::set<int> ifindexes = list_bridges_with_vlan_entries(dump); !ifindexes.empty()) {
-    for (const Link& link : list_links()) {
-      if (ifindexes.contains(link.ifindex)) {
-        vlan_by_bridge[link.ifindex] = get_default_vlan(link);
-      }
+  for (const int ifindex : list_bridges_with_vlan_entries(dump)) {
+    if (const std::optional<Link> bridge = find_link(ifindex)) {
+      vlan_by_bridge[ifindex] = get_default_vlan(*bridge);
     }
   }
   std::vector<FdbEntry> entries;

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -78,14 +79,31 @@ struct FdbEntry {
   auto operator<=>(const FdbEntry&) const = default;
 };
 
-/// Tells whether any device, IPv4 address, qdisc or tc filter has changed.
+/// See the fields of Link.
+struct LinkAddresses {
+  std::vector<uint32_t> ipv4;
+  std::vector<std::string> texts;
+};
+
+/// Tells whether any device, address of global scope, qdisc or tc filter has changed.
 class LinkMonitor {
  public:
+  struct Notifications {
+    std::set<int> ifindexes;
+    bool has_address_change = false;
+    /// Some were lost.
+    bool has_overflow = false;
+
+    bool empty() const { return ifindexes.empty() && !has_address_change && !has_overflow; }
+  };
+
   LinkMonitor();
   /// Readable after a change.
   int get_descriptor() const { return nl_socket_get_fd(socket_.get()); }
   /// True if there was a change since the last call.
   bool consume_changes();
+  /// Adds those since the last call to `notifications`.
+  void read_notifications(Notifications& notifications);
 
  private:
   io::NetlinkSocket socket_ = io::open_netlink_socket(NETLINK_ROUTE);
@@ -94,6 +112,8 @@ class LinkMonitor {
 class Netlink {
  public:
   std::vector<Link> list_links();
+  /// By ifindex.
+  std::map<int, LinkAddresses> list_addresses();
   /// Leaves the addresses empty.
   std::vector<Link> list_ports(int master_ifindex);
   /// The IDs that this network namespace has for others.
@@ -106,6 +126,8 @@ class Netlink {
   std::vector<Link> list_tap_devices(std::optional<int> namespace_id);
   /// Leaves the addresses empty.
   Link get_link(const std::string& name);
+  /// Leaves the addresses empty. Returns nothing if the device is gone.
+  std::optional<Link> find_link(int ifindex);
   void set_link_up(int ifindex, bool is_up);
   void set_queue_length(int ifindex, uint32_t packet_count);
   void set_mac(int ifindex, uint64_t mac);
@@ -122,8 +144,6 @@ class Netlink {
   void delete_link(int ifindex);
   /// Returns the kinds of the device's qdiscs, such as "htb" and "ingress".
   std::vector<std::string> list_qdiscs(int ifindex);
-  /// The same for all devices, by ifindex.
-  std::multimap<int, std::string> list_all_qdiscs();
   /// Returns the number of packets in the device's qdiscs, or nothing if none of them delays
   /// packets that the device would accept.
   std::optional<uint64_t> get_shaper_backlog(int ifindex);
@@ -131,7 +151,8 @@ class Netlink {
   std::vector<uint32_t> list_filter_handles(int ifindex, bool includes_ingress = true);
 
   /// Of a bridge with `vlan_filtering`, only those of its default VLAN.
-  std::vector<FdbEntry> list_fdb_entries();
+  /// With `port_ifindex`, only those that lead to that port and those of its own table.
+  std::vector<FdbEntry> list_fdb_entries(int port_ifindex = 0);
   /// The further unicast addresses that devices accept for those above them, in any namespace.
   std::vector<FdbEntry> list_secondary_addresses();
   /// Replaces the entry for a unicast MAC address, or appends a destination for MAC address 0.

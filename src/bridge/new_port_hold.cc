@@ -65,7 +65,12 @@ void NewPortHold::prepare_slots() {
         steering_.forget_device(other_ifindex);
       }
     }
+    attach_device();
   }
+}
+
+void NewPortHold::attach_device() {
+  const int ifindex = device_.get_ifindex();
   steering_.attach_device(ifindex, {.role = kRoleNewPortHold});
   steering_.set_hold_device(kNewPortHoldDevice, ifindex);
 }
@@ -142,7 +147,7 @@ void NewPortHold::release_port(uint32_t slot_index, int ifindex) {
     read_frames();
     Backlog& backlog = backlogs_[ifindex];
     if (!port_vni && !backlog.frames.empty()) {
-      port_vni = steering_.list_devices()[ifindex].vni;
+      port_vni = steering_.find_device(ifindex).value_or(SteeringDevice()).vni;
     }
     for (auto& [vni, frame] : std::exchange(backlog.frames, {})) {
       if (vni == port_vni) {

@@ -33,6 +33,9 @@ class NewPortHold {
 
   /// Call before slots are assigned to ports.
   void prepare_slots();
+  /// Restores the programs of its device. prepare_slots() does that only for a new device.
+  void attach_device();
+  int get_ifindex() const { return device_.get_ifindex(); }
   bool has_frames(int ifindex);
   /// Call after the ports are bound. Drops the frames of a port that has stayed unidentified for a
   /// second after its first one, and holds no further frame of it.

@@ -46,13 +46,18 @@ bool leads_to_other_network(const VxlanNetwork& bridge, std::span<const Link> li
 }
 
 std::vector<std::string> OtherBridges::admit_ports(std::span<const Link> links,
+                                                   const std::set<int>& ifindexes,
                                                    const SeparatedVms& vms,
                                                    io::BridgePortFilter::Contents& contents) {
   // The classifier's map keeps the known ports for the next process.
-  const std::map<int, SteeringDevice> devices = steering_.list_devices();
+  std::map<int, SteeringDevice> devices;
+  for (const int ifindex : ifindexes) {
+    if (const std::optional<SteeringDevice> device = steering_.find_device(ifindex)) {
+      devices[ifindex] = *device;
+    }
+  }
   std::set<int> known_ifindexes;
   std::vector<std::string> problems;
-  contents.opens_new_bridges = !vms.exist;
   for (const Link& link : links) {
     if (link.kind != "bridge" || contents.adopted_bridge_names.contains(link.name)) {
       continue;
@@ -94,10 +99,13 @@ std::vector<std::string> OtherBridges::admit_ports(std::span<const Link> links,
       steering_.forget_device(ifindex);
     }
   }
+  return problems;
+}
+
+void OtherBridges::finish_round() {
   if (are_vms_known_) {
     imported_names_.clear();
   }
-  return problems;
 }
 
 }  // namespace overlay::bridge

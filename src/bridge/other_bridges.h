@@ -27,6 +27,8 @@ struct SeparatedVms {
   bool exist = false;
   /// Such a network in which two of them have no running port.
   std::optional<uint32_t> absent_vni;
+
+  bool operator==(const SeparatedVms&) const = default;
 };
 
 class OtherBridges {
@@ -34,13 +36,16 @@ class OtherBridges {
   explicit OtherBridges(Steering& steering) : steering_(steering) {}
 
   /// Adds the bridges that are not in `contents.adopted_bridge_names`, and their ports. Returns one
-  /// sentence for each blocked port.
-  std::vector<std::string> admit_ports(std::span<const Link> links, const SeparatedVms& vms,
+  /// sentence for each blocked port. `ifindexes` has those of `links` and of deleted devices.
+  std::vector<std::string> admit_ports(std::span<const Link> links, const std::set<int>& ifindexes,
+                                       const SeparatedVms& vms,
                                        io::BridgePortFilter::Contents& contents);
+  /// Call once admit_ports() has had all changed bridges.
+  void finish_round();
 
   /// While it is false, admit_ports() takes no port to be known for later calls.
   void set_vms_known(bool are_vms_known) { are_vms_known_ = are_vms_known; }
-  /// Release 0.4.0 has recorded the bridges without adopted VMs by name. The next admit_ports()
+  /// Release 0.4.0 has recorded the bridges without adopted VMs by name. The next round
   /// takes their ports to be known.
   void import_bridge_names(std::set<std::string> names) { imported_names_ = std::move(names); }
 

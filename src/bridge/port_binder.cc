@@ -168,65 +168,29 @@ io::FragmentMaskSeed get_fragment_mask_seed(std::span<const Link> links) {
 
 }  // namespace
 
-void PortBinder::invalidate_cache() {
-  attached_ifindexes_.clear();
-  written_slots_.clear();
-}
-
-std::vector<std::string> PortBinder::bind_ports(std::span<const Link> links,
-                                                const AdoptedNetworks& networks,
-                                                std::span<const FdbEntry> fdb_entries) {
-  devices_ = steering_.list_devices();
-  used_ifindexes_.clear();
-  awaited_claims_.clear();
-  awaited_entries_.clear();
-  problems_ = list_layout_problems(links);
-  std::vector<VxlanNetwork> vxlan_networks = find_vxlan_networks(links, fdb_entries);
-  tunnel_table_.update_table(steering_, vxlan_networks);
-  count_running_vms(links);
-  if (steering_.get_owner() == kOwnerDaemon) {
-    add_bridges_without_tunnel(links, networks, vxlan_networks);
-  }
-
-  // A port that has left its network gives up its VM before any other port takes it.
-  std::map<int, uint32_t> vni_by_port;
-  for (const VxlanNetwork& network : vxlan_networks) {
-    for (const Link& port : network.guest_ports) {
-      vni_by_port[port.ifindex] = network.vni;
-    }
-  }
-  for (auto& [ifindex, device] : devices_) {
-    const auto port = vni_by_port.find(ifindex);
-    if (device.role == kRoleGuest && (port == vni_by_port.end() || port->second != device.vni)) {
-      clear_identity(steering_.get_slots()[device.slot]);
-    }
-  }
-
-  attach_ports(vxlan_networks, links, networks);
+void PortBinder::bind_group(const Group& group, std::span<const Link> all_links) {
   const AdoptedNetwork empty_network;
-  for (const VxlanNetwork& network : vxlan_networks) {
-    const auto found = networks.find(network.vni);
-    bind_network(network, found == networks.end() ? empty_network : found->second, links);
+  std::set<uint32_t> vnis_without_bridge = group.members.vnis;
+  for (const VxlanNetwork& network : group.vxlan_networks) {
+    const auto found = group.networks.find(network.vni);
+    bind_network(network, found == group.networks.end() ? empty_network : found->second,
+                 group.links, all_links);
+    vnis_without_bridge.erase(network.vni);
   }
-  for (const auto& [vni, network] : networks) {
-    if (std::ranges::count(vxlan_networks, vni, &VxlanNetwork::vni) == 0) {
-      attach_relays(network, links, {.role = kRoleRelay, .vni = vni}, {});
+  for (const uint32_t vni : vnis_without_bridge) {
+    if (const auto network = group.networks.find(vni); network != group.networks.end()) {
+      attach_relays(network->second, group.links, {.role = kRoleRelay, .vni = vni}, {});
     }
+    remove_addresses(vni, {});
   }
-  remove_addresses([&](const AddressKey& key) {
-    return std::ranges::count(vxlan_networks, key.vni, &VxlanNetwork::vni) == 0;
-  });
-  update_drop_counters(networks);
-  remove_obsolete_pins();
-  remove_unchecked_entries(links);
-  remove_outdated_entries(vxlan_networks, networks);
-  detach_unused_devices(links);
-  remove_unused_relays(links, networks);
-  return std::move(problems_);
+  update_drop_counters(group);
+  remove_unchecked_entries(group.links);
+  remove_outdated_entries(group);
+  detach_unused_devices(group);
+  remove_unused_relays(group.links, group.networks);
 }
 
 void PortBinder::count_running_vms(std::span<const Link> links) {
-  running_vm_counts_.clear();
   for (const Link& link : links) {
     const auto port = devices_.find(link.ifindex);
     const auto bridge = devices_.find(link.master_ifindex);
@@ -272,19 +236,36 @@ void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
     }
     if (!bridge.guest_ports.empty() &&
         std::ranges::none_of(bridge.guest_ports, is_ethernet_tunnel)) {
-      problems_.push_back(fmt::format("bridge {} has no VXLAN device, so its guests reach {}",
-                                      link.name, bridge.vni != 0 ? "no other host" : "nothing"));
+      state_->problems.push_back(
+          fmt::format("bridge {} has no VXLAN device, so its guests reach {}", link.name,
+                      bridge.vni != 0 ? "no other host" : "nothing"));
     }
     vxlan_networks.push_back(std::move(bridge));
   }
 }
 
-void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
-                              std::span<const Link> links, const AdoptedNetworks& networks) {
-  slot_by_ifindex_.clear();
-  new_ifindexes_.clear();
-  io::BridgePortFilter::Contents contents = {.fragment_mask_seed = get_fragment_mask_seed(links)};
-  for (const VxlanNetwork& network : vxlan_networks) {
+void PortBinder::attach_ports(const Group& group) {
+  // A port that has left its network gives up its VM before any other port takes it.
+  std::map<int, uint32_t> vni_by_port;
+  for (const VxlanNetwork& network : group.vxlan_networks) {
+    for (const Link& port : network.guest_ports) {
+      vni_by_port[port.ifindex] = network.vni;
+    }
+  }
+  for (const int ifindex : group.members.ifindexes) {
+    const auto device = devices_.find(ifindex);
+    if (device == devices_.end() || device->second.role != kRoleGuest) {
+      continue;
+    }
+    awaited_claims_.erase(device->second.slot);
+    if (const auto port = vni_by_port.find(ifindex);
+        port == vni_by_port.end() || port->second != device->second.vni) {
+      clear_identity(steering_.get_slots()[device->second.slot]);
+    }
+  }
+
+  io::BridgePortFilter::Contents& contents = group.state.filter_contents;
+  for (const VxlanNetwork& network : group.vxlan_networks) {
     contents.adopted_bridge_names.insert(network.bridge.name);
     contents.attached_ifindexes.insert(network.vxlan_device.ifindex);
     for (const Link& port : network.guest_ports) {
@@ -295,79 +276,89 @@ void PortBinder::attach_ports(std::span<const VxlanNetwork> vxlan_networks,
     }
   }
   contents.attached_ifindexes.erase(0);
+  std::ranges::move(
+      other_bridges_.admit_ports(group.links, group.members.ifindexes, separated_vms_, contents),
+      std::back_inserter(group.state.problems));
+  filter_contents_.add_elements(contents);
+}
 
-  const bool is_adopted = steering_.get_owner() == kOwnerDaemon;
-  SeparatedVms separated_vms;
-  for (const auto& [vni, network] : networks) {
-    if (is_adopted && !network.policy.allows_all()) {
-      separated_vms.exist = true;
-      if (network.vms_by_mac.size() > running_vm_counts_[vni] + 1) {
-        separated_vms.absent_vni = vni;
-      }
-    }
-  }
+void PortBinder::write_filter(std::span<const Link> all_links) {
+  filter_contents_.opens_new_bridges = !separated_vms_.exist;
+  filter_contents_.fragment_mask_seed = get_fragment_mask_seed(all_links);
   try {
-    std::ranges::move(other_bridges_.admit_ports(links, separated_vms, contents),
-                      std::back_inserter(problems_));
-    if (is_adopted) {
-      filter_.write_tables(contents);
+    if (steering_.get_owner() == kOwnerDaemon) {
+      filter_.write_tables(filter_contents_);
     } else {
       filter_.remove_tables();
     }
+    filter_error_.clear();
   } catch (const std::runtime_error& error) {
-    problems_.emplace_back(error.what());
+    filter_error_ = error.what();
   }
 }
 
-void PortBinder::update_drop_counters(const AdoptedNetworks& networks) {
+void PortBinder::update_drop_counters(const Group& group) {
   const std::shared_ptr<GuestDropMap>& drops = steering_.get_guest_drops();
   if (!drops) {
     return;
   }
-  std::map<AddressKey, GuestDrops> obsolete_entries = drops->list_entries();
-  for (const auto& [vni, network] : networks) {
-    for (const auto& [mac, vm] : network.vms_by_mac) {
-      if (obsolete_entries.erase({mac, vni, 0}) == 0) {
+  for (const uint32_t vni : group.members.vnis) {
+    const auto network = group.networks.find(vni);
+    std::set<uint64_t>& macs = counted_macs_by_vni_[vni];
+    std::erase_if(macs, [&](uint64_t mac) {
+      if (network != group.networks.end() && network->second.vms_by_mac.contains(mac)) {
+        return false;
+      }
+      drops->remove_entry({mac, vni, 0});
+      return true;
+    });
+    if (network == group.networks.end()) {
+      counted_macs_by_vni_.erase(vni);
+      continue;
+    }
+    for (const auto& [mac, vm] : network->second.vms_by_mac) {
+      if (!macs.contains(mac) && !drops->find_entry({mac, vni, 0})) {
         drops->set_entry({mac, vni, 0}, {});
       }
+      macs.insert(mac);
     }
-  }
-  for (const auto& [key, counts] : obsolete_entries) {
-    drops->remove_entry(key);
   }
 }
 
 void PortBinder::remove_unchecked_entries(std::span<const Link> links) {
-  if (new_ifindexes_.empty() || steering_.get_owner() != kOwnerDaemon) {
-    return;
-  }
-  for (const FdbEntry& entry : netlink_.list_fdb_entries()) {
-    // The entry for the guest's own address can still show its arrival.
-    if (new_ifindexes_.contains(entry.ifindex) && entry.kind == FdbEntry::Kind::kLearned &&
-        get_port_address(entry.mac) != find_link(links, entry.ifindex)->mac) {
-      remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
+  for (const Link& port : links) {
+    if (!new_ifindexes_.contains(port.ifindex) || steering_.get_owner() != kOwnerDaemon) {
+      continue;
+    }
+    for (const FdbEntry& entry : netlink_.list_fdb_entries(port.ifindex)) {
+      // The entry for the guest's own address can still show its arrival.
+      if (entry.kind == FdbEntry::Kind::kLearned && get_port_address(entry.mac) != port.mac) {
+        remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
+      }
     }
   }
 }
 
-void PortBinder::remove_outdated_entries(std::span<const VxlanNetwork> vxlan_networks,
-                                         const AdoptedNetworks& networks) {
+void PortBinder::remove_outdated_entries(const Group& group) {
   if (steering_.get_owner() != kOwnerDaemon) {
     checked_vnis_.clear();
     return;
   }
-  std::optional<std::vector<FdbEntry>> entries;
-  for (const VxlanNetwork& bridge : vxlan_networks) {
-    const auto network = networks.find(bridge.vni);
-    if (network == networks.end() || checked_vnis_.contains(bridge.vni)) {
+  for (const VxlanNetwork& bridge : group.vxlan_networks) {
+    const auto network = group.networks.find(bridge.vni);
+    if (network == group.networks.end() || checked_vnis_.contains(bridge.vni)) {
       continue;
     }
-    if (!entries) {
-      entries = netlink_.list_fdb_entries();
+    std::vector<int> ifindexes;
+    std::ranges::transform(bridge.guest_ports, std::back_inserter(ifindexes), &Link::ifindex);
+    if (bridge.vxlan_device.ifindex != 0 && addresses_.contains({kGatewayKeyMac, bridge.vni, 0})) {
+      ifindexes.push_back(bridge.vxlan_device.ifindex);
     }
-    for (const FdbEntry& entry : *entries) {
-      if (is_outdated(entry, bridge, network->second)) {
-        remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
+    for (const int ifindex : ifindexes) {
+      for (const FdbEntry& entry : netlink_.list_fdb_entries(ifindex)) {
+        if (is_outdated(entry, bridge, network->second)) {
+          remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
+        }
       }
     }
     checked_vnis_.insert(bridge.vni);
@@ -396,18 +387,18 @@ bool PortBinder::is_outdated(const FdbEntry& entry, const VxlanNetwork& bridge,
 }
 
 void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNetwork& network,
-                              std::span<const Link> links) {
+                              std::span<const Link> links, std::span<const Link> all_links) {
   const uint32_t vni = vxlan_network.vni;
   const auto tunnel_ifindex = static_cast<uint32_t>(vxlan_network.vxlan_device.ifindex);
   if (tunnel_ifindex != 0) {
-    attach_tunnel(vxlan_network, links);
+    attach_tunnel(vxlan_network, all_links);
   } else {
     attach_device(vxlan_network.bridge, {.role = kRoleBridge, .vni = vni});
   }
 
   if (steering_.get_owner() == kOwnerDaemon) {
     std::ranges::move(list_upper_guest_problems(vxlan_network.bridge, links),
-                      std::back_inserter(problems_));
+                      std::back_inserter(state_->problems));
   }
 
   std::vector<PortEvidence> ports =
@@ -434,7 +425,7 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
   std::erase_if(ports, [&](const PortEvidence& port) {
     if (is_ethernet_tunnel(*port.link)) {
       awaited_claims_.erase(slot_by_ifindex_[port.link->ifindex]);
-      problems_.push_back(describe_blocked_tunnel(*port.link, vxlan_network.bridge));
+      state_->problems.push_back(describe_blocked_tunnel(*port.link, vxlan_network.bridge));
       return true;
     }
     return slot_by_ifindex_[port.link->ifindex] == 0;
@@ -456,10 +447,10 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     if (mac != 0) {
       slot_by_mac[mac] = slot_index;
     } else if (port.link->has_carrier && vni == 0) {
-      problems_.push_back(fmt::format("port {} of bridge {} is blocked", port.link->name,
-                                      vxlan_network.bridge.name));
+      state_->problems.push_back(fmt::format("port {} of bridge {} is blocked", port.link->name,
+                                             vxlan_network.bridge.name));
     } else if (port.link->has_carrier) {
-      problems_.push_back(fmt::format(
+      state_->problems.push_back(fmt::format(
           "port {} of bridge {} is blocked: {}", port.link->name, vxlan_network.bridge.name,
           explain_missing_identity(port, interfaces, mac_by_ifindex, vni)));
     }
@@ -491,11 +482,15 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
   }
 }
 
-bool PortBinder::has_new_evidence() const {
-  return std::ranges::any_of(awaited_claims_, [&](const auto& claim) {
-    SteeringSlot& slot = steering_.get_slots()[claim.first];
-    return load_shared(slot.claimed_mac) != claim.second || load_shared(slot.is_confirmed) != 0;
-  });
+std::vector<uint32_t> PortBinder::list_slots_with_evidence() const {
+  std::vector<uint32_t> slot_indexes;
+  for (const auto& [slot_index, claimed_mac] : awaited_claims_) {
+    if (SteeringSlot& slot = steering_.get_slots()[slot_index];
+        load_shared(slot.claimed_mac) != claimed_mac || load_shared(slot.is_confirmed) != 0) {
+      slot_indexes.push_back(slot_index);
+    }
+  }
+  return slot_indexes;
 }
 
 /// Slot 0 belongs to no VM, so it blocks the ports for which there is no other.
@@ -507,8 +502,10 @@ uint32_t PortBinder::assign_slot(const Link& port, uint32_t vni) {
   if (slot_index == 0) {
     const auto slot = std::ranges::find(slots.subspan(kFirstGuestSlot), 0U, &SteeringSlot::ifindex);
     if (slot == slots.end()) {
-      problems_.push_back(fmt::format("port {} is blocked: a host can have at most {} guest ports",
-                                      port.name, kSlotCount - kFirstGuestSlot));
+      state_->problems.push_back(
+          fmt::format("port {} is blocked: a host can have at most {} guest ports", port.name,
+                      kSlotCount - kFirstGuestSlot));
+      state_->has_failure = true;
     } else {
       *slot = {.ifindex = static_cast<uint32_t>(port.ifindex)};
       previous_macs_.erase(&*slot);
@@ -540,6 +537,7 @@ void PortBinder::set_identity(SteeringSlot& slot, const PortEvidence& port,
     purge_tap_queues(netlink_, *port.link);
   }
   set_location(slot, exclusive_macs, vm);
+  has_slot_changes_ |= slot.mac != mac;
   store_shared(slot.mac, mac);
   if (port.source_macs.contains(mac)) {
     store_shared(slot.is_confirmed, 1);
@@ -569,14 +567,19 @@ void PortBinder::pin_awaited_addresses(const Link& tunnel, const AdoptedNetwork&
 }
 
 void PortBinder::remove_obsolete_pins() {
-  if (std::ranges::includes(awaited_entries_, pinned_entries_)) {
-    return;
+  std::set<int> tunnels;
+  for (const auto& key : pinned_entries_) {
+    if (!awaited_entries_.contains(key)) {
+      tunnels.insert(key.first);
+    }
   }
-  for (const FdbEntry& entry : netlink_.list_fdb_entries()) {
-    if (const std::pair key(entry.ifindex, entry.mac);
-        entry.kind == FdbEntry::Kind::kLearned && !entry.remote_address && !entry.is_movable &&
-        pinned_entries_.contains(key) && !awaited_entries_.contains(key)) {
-      remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
+  for (const int tunnel : tunnels) {
+    for (const FdbEntry& entry : netlink_.list_fdb_entries(tunnel)) {
+      if (const std::pair key(entry.ifindex, entry.mac);
+          entry.kind == FdbEntry::Kind::kLearned && !entry.remote_address && !entry.is_movable &&
+          pinned_entries_.contains(key) && !awaited_entries_.contains(key)) {
+        remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
+      }
     }
   }
   std::erase_if(pinned_entries_, [&](const auto& key) { return !awaited_entries_.contains(key); });
@@ -585,10 +588,10 @@ void PortBinder::remove_obsolete_pins() {
 bool PortBinder::has_sent_early(SteeringSlot& slot, uint64_t mac) {
   // Before the port was attached, only the bridge and its other ports have seen the frames.
   return load_shared(slot.claimed_mac) == mac ||
-         std::ranges::any_of(netlink_.list_fdb_entries(), [&](const FdbEntry& entry) {
-           return std::cmp_equal(entry.ifindex, slot.ifindex) && entry.mac == mac &&
-                  entry.kind == FdbEntry::Kind::kLearned;
-         });
+         std::ranges::any_of(netlink_.list_fdb_entries(static_cast<int>(slot.ifindex)),
+                             [&](const FdbEntry& entry) {
+                               return entry.mac == mac && entry.kind == FdbEntry::Kind::kLearned;
+                             });
 }
 
 /// A slot goes from one VM to another only through this state.
@@ -600,6 +603,7 @@ void PortBinder::clear_identity(SteeringSlot& slot) {
     }
     mark_claim_stale(slot, slot.mac);
     previous_macs_[&slot] = slot.mac;
+    has_slot_changes_ = true;
     set_location(slot, {slot.mac}, {.location = kRemote});
     store_shared(slot.mac, 0);
     store_shared(slot.relay_ifindex, 0);
@@ -635,8 +639,7 @@ void PortBinder::write_addresses(uint32_t vni, const AdoptedNetwork& network,
     }
   }
   assign_address_indexes(addresses_, expected);
-  remove_addresses(
-      [&](const AddressKey& key) { return key.vni == vni && !expected.contains(key); });
+  remove_addresses(vni, expected);
   for (const auto& [key, value] : expected) {
     const auto found = addresses_.find(key);
     if (found != addresses_.end() && found->second == value) {
@@ -647,20 +650,26 @@ void PortBinder::write_addresses(uint32_t vni, const AdoptedNetwork& network,
     }
     steering_.get_addresses().set_entry(key, value);
     addresses_[key] = value;
+    address_keys_by_vni_[vni].insert(key);
+    has_slot_changes_ = true;
     checked_vnis_.erase(vni);
   }
 }
 
-void PortBinder::remove_addresses(const std::function<bool(const AddressKey&)>& is_stale) {
-  for (auto entry = addresses_.begin(); entry != addresses_.end();) {
-    if (is_stale(entry->first)) {
-      remove_further_entry(netlink_, steering_, entry->first, entry->second);
-      steering_.get_addresses().remove_entry(entry->first);
-      checked_vnis_.erase(entry->first.vni);
-      entry = addresses_.erase(entry);
-    } else {
-      ++entry;
+void PortBinder::remove_addresses(uint32_t vni, const AddressMap& kept_addresses) {
+  std::set<AddressKey>& keys = address_keys_by_vni_[vni];
+  std::erase_if(keys, [&](const AddressKey& key) {
+    if (kept_addresses.contains(key)) {
+      return false;
     }
+    remove_further_entry(netlink_, steering_, key, addresses_.extract(key).mapped());
+    steering_.get_addresses().remove_entry(key);
+    checked_vnis_.erase(vni);
+    has_slot_changes_ = true;
+    return true;
+  });
+  if (keys.empty()) {
+    address_keys_by_vni_.erase(vni);
   }
 }
 
@@ -711,7 +720,7 @@ void PortBinder::remove_learned_entries(uint32_t ifindex, const AdoptedVm& vm,
   if (!vm.is_gateway && exclusive_count > vm.extra_macs.size()) {
     return;
   }
-  for (const FdbEntry& entry : netlink_.list_fdb_entries()) {
+  for (const FdbEntry& entry : netlink_.list_fdb_entries(static_cast<int>(ifindex))) {
     if (std::cmp_equal(entry.ifindex, ifindex) && entry.is_movable &&
         entry.kind != FdbEntry::Kind::kBridgeAddress &&
         (vm.is_gateway || std::ranges::count(vm.extra_macs, entry.mac) != 0)) {
@@ -784,7 +793,7 @@ void PortBinder::attach_tunnel(const VxlanNetwork& network, std::span<const Link
     }
   });
   if (!tunnel.is_up && std::ranges::any_of(network.guest_ports, &Link::has_carrier)) {
-    problems_.push_back(fmt::format("VXLAN device {} is down", tunnel.name));
+    state_->problems.push_back(fmt::format("VXLAN device {} is down", tunnel.name));
   }
 }
 
@@ -812,7 +821,7 @@ void PortBinder::attach_relays(const AdoptedNetwork& network, std::span<const Li
     }
     if (slot != slots.end()) {
       if (relay == nullptr) {
-        problems_.push_back(fmt::format("the relay {} is missing", relay_name));
+        state_->problems.push_back(fmt::format("the relay {} is missing", relay_name));
       }
       store_shared(steering_.get_slots()[slot->second].relay_ifindex,
                    relay != nullptr ? relay->ifindex : 0);
@@ -834,14 +843,17 @@ bool PortBinder::attach_device(const Link& link, const SteeringDevice& device) {
   return is_new;
 }
 
-void PortBinder::detach_unused_devices(std::span<const Link> links) {
-  for (const auto& [ifindex, device] : devices_) {
-    const bool is_bound_here = device.role == kRoleGuest || device.role == kRoleTunnel ||
-                               device.role == kRoleBridge || device.role == kRoleRelay;
-    if (!is_bound_here || used_ifindexes_.contains(ifindex)) {
+void PortBinder::detach_unused_devices(const Group& group) {
+  for (const int ifindex : group.members.ifindexes) {
+    const auto entry = devices_.find(ifindex);
+    if (entry == devices_.end()) {
       continue;
     }
-    if (const Link* link = find_link(links, ifindex);
+    const SteeringDevice& device = entry->second;
+    if (!is_bound_role(device.role) || used_ifindexes_.contains(ifindex)) {
+      continue;
+    }
+    if (const Link* link = find_link(group.links, ifindex);
         link && link->vxlan && device.original_mtu != 0) {
       record_failure(*link,
                      [&, mtu = device.original_mtu] { netlink_.set_mtu(link->ifindex, mtu); });
@@ -878,14 +890,15 @@ void PortBinder::record_failure(const Link& link, const std::function<void()>& o
   try {
     operation();
   } catch (const std::runtime_error& error) {
-    problems_.push_back(fmt::format("{}: {}", link.name, error.what()));
+    state_->problems.push_back(fmt::format("{}: {}", link.name, error.what()));
+    state_->has_failure = true;
   }
 }
 
 void remove_further_entries(Netlink& netlink, Steering& steering) {
-  const std::vector<Link> links = netlink.list_links();
+  const LinkIndex links(netlink.list_links());
   for (const auto& [key, value] : steering.get_addresses().list_entries()) {
-    const Link* port = find_link(links, static_cast<int>(steering.get_slots()[value].ifindex));
+    const Link* port = links.find_link(static_cast<int>(steering.get_slots()[value].ifindex));
     if (port != nullptr && !needs_static_entries(*port)) {
       remove_further_entry(netlink, steering, key, value);
     }

@@ -44,7 +44,9 @@ void disable_offloads(std::string_view name) {
 
 /// Never 0.
 uint32_t get_program_checksum() {
-  return std::hash<std::string_view>()({steering_object_begin, steering_object_end}) | 1;
+  static const uint32_t checksum =
+      std::hash<std::string_view>()({steering_object_begin, steering_object_end}) | 1;
+  return checksum;
 }
 
 struct Programs {
@@ -191,17 +193,28 @@ void Steering::remove_classifier(Netlink& netlink) {
   }
 }
 
+std::vector<ProgramSite> list_program_sites(SteeringRole role) {
+  switch (role) {
+    case kRoleGuest:
+    case kRoleTunnel:
+    case kRoleSegmenter:
+      return {kEgressSite, kIngressSite};
+    case kRoleBridge:
+      // An ingress qdisc can make the second fail, and the host's stack must stay closed.
+      return {kIngressSite, kEgressSite};
+    case kRoleOtherPort:
+      return {};
+    default:
+      return {kIngressSite};
+  }
+}
+
 bool Steering::attach_device(int ifindex, const SteeringDevice& device) {
   devices_.set_entry(ifindex, device);
-  const auto hook_type = static_cast<HookType>(state_->hook_type);
   bool is_new = false;
-  if (device.role == kRoleGuest || device.role == kRoleTunnel || device.role == kRoleSegmenter) {
-    is_new |= attach_program(egress_program_.get(), ifindex, kEgressSite, hook_type);
-  }
-  is_new |= attach_program(ingress_program_.get(), ifindex, kIngressSite, hook_type);
-  // Last, because an ingress qdisc can make it fail, and the host's stack must stay closed.
-  if (device.role == kRoleBridge) {
-    is_new |= attach_program(egress_program_.get(), ifindex, kEgressSite, hook_type);
+  for (const ProgramSite& site : list_program_sites(device.role)) {
+    is_new |= attach_program(site.is_egress ? egress_program_.get() : ingress_program_.get(),
+                             ifindex, site, static_cast<HookType>(state_->hook_type));
   }
   return is_new;
 }

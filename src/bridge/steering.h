@@ -24,6 +24,9 @@ using AddressMap = std::map<AddressKey, uint32_t>;
 using GuestDropMap = HashMap<AddressKey, GuestDrops>;
 using UnlistedAddresses = HashMap<AddressKey, uint64_t>;
 
+/// Where a device with `role` has the classifier, in the order of attachment.
+std::vector<ProgramSite> list_program_sites(SteeringRole role);
+
 class Steering {
  public:
   struct Settings {
@@ -59,6 +62,9 @@ class Steering {
   /// For such a device, or one that is about to be deleted.
   void forget_device(int ifindex) { devices_.remove_entry(ifindex); }
   std::map<int, SteeringDevice> list_devices() const { return devices_.list_entries(); }
+  std::optional<SteeringDevice> find_device(int ifindex) const {
+    return devices_.find_entry(ifindex);
+  }
 
   int get_ingress_program() const { return ingress_program_.get(); }
   int get_egress_program() const { return egress_program_.get(); }

@@ -88,9 +88,13 @@ FileDescriptor find_program_on_any_device(const ProgramSite& site) {
   return {};
 }
 
-size_t count_tcx_programs(int ifindex, const ProgramSite& site) {
-  uint32_t count = 0;
-  return bpf_prog_query(ifindex, get_tcx_type(site), 0, nullptr, nullptr, &count) == 0 ? count : 0;
+TcxProgramCounts count_tcx_programs(int ifindex) {
+  const auto count_programs = [&](const ProgramSite& site) {
+    uint32_t count = 0;
+    return bpf_prog_query(ifindex, get_tcx_type(site), 0, nullptr, nullptr, &count) == 0 ? count
+                                                                                         : 0;
+  };
+  return {count_programs(kIngressSite), count_programs(kEgressSite)};
 }
 
 std::optional<std::string> find_obsolete_classifier() {

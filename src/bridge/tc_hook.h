@@ -35,12 +35,19 @@ inline constexpr ProgramSite kQueueSite = {"overlay_queue", true, 0x4f59};
 /// Of all these on the clsact hook.
 inline constexpr uint32_t kFilterPriority = 1;
 
+struct TcxProgramCounts {
+  uint32_t ingress = 0;
+  uint32_t egress = 0;
+
+  bool operator==(const TcxProgramCounts&) const = default;
+};
+
 /// Returns the program on either hook type of the device, or an invalid descriptor.
 common::FileDescriptor find_program(int ifindex, const ProgramSite& site);
 /// Returns the program on any device, or an invalid descriptor.
 common::FileDescriptor find_program_on_any_device(const ProgramSite& site);
-/// Of any name, in the direction of `site`. Returns 0 before Linux 6.6.
-size_t count_tcx_programs(int ifindex, const ProgramSite& site);
+/// Of any name. They are 0 before Linux 6.6.
+TcxProgramCounts count_tcx_programs(int ifindex);
 /// Returns the refusal's text if a device has the classifier of release 0.2.0.
 std::optional<std::string> find_obsolete_classifier();
 /// Returns false if the device has a clsact or an ingress qdisc already.

@@ -19,14 +19,20 @@ wire::Ipv4Address get_tunnel_group(const Link& tunnel);
 /// Returns the largest TTL of the devices, and their DSCP if all have the same.
 wire::OuterSettings select_outer_settings(std::span<const VxlanNetwork> networks);
 
+/// Its functions throw std::runtime_error.
 class TunnelTable {
  public:
-  /// Makes system calls only for what has changed. Throws std::runtime_error.
-  void update_table(Steering& steering, std::span<const VxlanNetwork> networks);
+  /// Returns the VNIs that have an entry in the classifier's map.
+  std::set<uint32_t> load_table(Steering& steering);
+  /// `networks` has all bridges of `vnis`.
+  void update_networks(const std::set<uint32_t>& vnis, std::span<const VxlanNetwork> networks);
+  /// Gives the workers select_outer_settings() of all networks.
+  void publish_outer_settings() const;
 
  private:
   std::optional<HashMap<uint32_t, TunnelFeatures>> map_;
   std::map<uint32_t, TunnelFeatures> written_features_;
+  std::multimap<uint32_t, wire::OuterSettings> outer_settings_;
 };
 
 }  // namespace overlay::bridge

@@ -569,6 +569,9 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
     }
     host_.data_plane->apply_changes(changes, host_.state.get_tables());
   }
+  if (changes.tables != nullptr) {
+    adopted_ports_.invalidate_networks(*changes.tables);
+  }
   if (message.has_tables()) {
     provisional_tables_.mark_current(host_.data_plane.get());
   }
@@ -687,7 +690,7 @@ void Daemon::send_telemetry() {
 
 void Daemon::follow_devices() {
   if (host_.data_plane && !handover_.is_active()) {
-    host_.data_plane->follow_devices();
+    host_.data_plane->follow_devices(link_watch_.get_links());
   }
 }
 
@@ -705,11 +708,12 @@ void Daemon::run_periodic_work() {
     host_.record->compact_log();
     send_status();
   }
-  if (!handover_.is_active() && host_.data_plane->check_devices()) {
+  if (!handover_.is_active() && host_.data_plane->check_devices(link_watch_.get_links())) {
     send_status();
   }
   if (!handover_.is_active() && host_.data_plane->get_ports().may_lack_ports()) {
     host_.data_plane->apply_changes({}, host_.state.get_tables());
+    adopted_ports_.invalidate_all_networks();
     send_status();
   }
   const bool is_idle = host_.data_plane->is_idle_for(kIdleDuration);

@@ -172,8 +172,8 @@ void DataPlane::apply_changes(HostState::Changes changes, const TableSet& tables
   });
 }
 
-bool DataPlane::check_devices() {
-  std::string error = ports_.check_ports();
+bool DataPlane::check_devices(const io::LinkTable& links) {
+  std::string error = ports_.check_ports(links);
   const io::DeviceHealth uplink_health = workers_[0]->get_uplink().check_health();
   if (uplink_health.needs_reopen) {
     spdlog::info("opening the uplink again: {}", uplink_health.error);

@@ -59,8 +59,8 @@ class DataPlane {
   void apply_changes(HostState::Changes changes, const TableSet& tables);
   /// Follows the deletion and the return of the kernel's devices. apply_changes() then creates the
   /// ports. Returns true if get_error() has changed.
-  bool check_devices();
-  void follow_devices() { ports_.follow_devices(); }
+  bool check_devices(const io::LinkTable& links);
+  void follow_devices(const io::LinkTable& links) { ports_.follow_devices(links); }
   /// Why the uplink or a port carries no traffic. Empty if all work.
   const std::string& get_error() const {
     return device_error_.empty() ? ports_.get_error() : device_error_;

@@ -1,5 +1,6 @@
 #include "daemon/port_table.h"
 
+#include <net/if.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -36,6 +37,28 @@ bool can_keep_port(const PortTable::Entry& entry, const schema::Vm& vm, const Ta
            vm.port_type() == schema::PORT_TYPE_VHOST_USER));
 }
 
+/// Skips a relay whose device has not changed, because the check waits for the RTNL lock.
+io::DeviceHealth check_health(PortTable::Entry& entry, const io::LinkTable& links) {
+  if (entry.checked_relay) {
+    if (const io::LinkTable::Link* link = links.find_link(entry.checked_relay->first);
+        link != nullptr && *link == entry.checked_relay->second) {
+      return {};
+    }
+    entry.checked_relay.reset();
+  }
+  io::DeviceHealth health = entry.port->check_health();
+  if (entry.vm.port_type() == schema::PORT_TYPE_ADOPTED && health.error.empty()) {
+    const std::string name = entry.port->get_interface_name();
+    const auto ifindex = static_cast<int>(::if_nametoindex(name.c_str()));
+    // The rules for a port of a bridge also depend on that bridge.
+    if (const io::LinkTable::Link* link = links.find_link(ifindex);
+        link != nullptr && link->name == name && link->master_ifindex == 0) {
+      entry.checked_relay.emplace(ifindex, *link);
+    }
+  }
+  return health;
+}
+
 }  // namespace
 
 bridge::TapOwner PortTable::get_tap_owner(const schema::Vm& vm,
@@ -58,14 +81,14 @@ void PortTable::fetch_kept_devices() {
   tap_devices_.fetch_descriptors();
 }
 
-std::string PortTable::check_ports() {
+std::string PortTable::check_ports(const io::LinkTable& links) {
   fetch_kept_devices();
   keeper_.supervise_keeper();
   tap_devices_.store_inherited_descriptors();
   std::string error = sockets_.check_processes();
   sockets_.update_directory();
   for (auto& [key, entry] : entries_) {
-    const io::DeviceHealth health = entry.port->check_health();
+    const io::DeviceHealth health = check_health(entry, links);
     entry.needs_reopen = health.needs_reopen;
     may_lack_ports_ |= health.needs_reopen;
     if (health.needs_reopen) {
@@ -81,10 +104,10 @@ std::string PortTable::check_ports() {
   return error;
 }
 
-void PortTable::follow_devices() {
-  for (const auto& [key, entry] : entries_) {
+void PortTable::follow_devices(const io::LinkTable& links) {
+  for (auto& [key, entry] : entries_) {
     if (entry.vm.port_type() == schema::PORT_TYPE_ADOPTED) {
-      entry.port->check_health();
+      check_health(entry, links);
     } else if (entry.vm.port_type() == schema::PORT_TYPE_TAP &&
                entry.port->check_health().error.empty()) {
       tap_devices_.follow_device(get_tap_owner(entry.vm, entry.network_name), *entry.port);

@@ -12,6 +12,7 @@
 #include "daemon/tap_devices.h"
 #include "datapath/engine.h"
 #include "io/factory.h"
+#include "io/link_table.h"
 
 namespace overlay::daemon {
 
@@ -23,6 +24,8 @@ class PortTable {
     uint32_t worker_index = 0;
     std::string network_name;
     bool needs_reopen = false;
+    /// Of a relay that was healthy: its ifindex, and its state at that time.
+    std::optional<std::pair<int, io::LinkTable::Link>> checked_relay = {};
   };
 
   PortTable(const Config& config, protocol::RuntimeRecord& record)
@@ -44,9 +47,9 @@ class PortTable {
 
   /// Returns why a port's device carries no traffic, or nothing. A port that can be opened again
   /// becomes obsolete.
-  std::string check_ports();
+  std::string check_ports(const io::LinkTable& links);
   /// Follows the devices that still exist to their present names, bridges and namespaces.
-  void follow_devices();
+  void follow_devices(const io::LinkTable& links);
   /// Ports whose VM has left this host or needs a different device.
   std::vector<datapath::VmKey> find_obsolete_ports(const TableSet& tables) const;
   /// The port must be detached. Also removes its socket file or interface.

@@ -5,6 +5,7 @@
 #include <netlink/attr.h>
 #include <netlink/msg.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "io/adopted_host_tables.h"
@@ -24,26 +25,45 @@ using namespace port_sets;
 
 constexpr int kMonitorBufferSize = 4 << 20;
 
-Keys make_keys(const auto& values) {
+using Contents = BridgePortFilter::Contents;
+
+/// Calls `visit` with each set of the table that Contents has, and with that member.
+void visit_sets(const auto& visit) {
+  visit(kAdoptedBridges, &Contents::adopted_bridge_names);
+  visit(kAttachedPorts, &Contents::attached_ifindexes);
+  visit(kOpenBridges, &Contents::open_bridge_names);
+  visit(kOpenPorts, &Contents::open_ifindexes);
+  visit(kOpenTaps, &Contents::open_tap_ifindexes);
+  visit(kAdmittedPorts, &Contents::admitted_ifindexes);
+}
+
+/// Returns the keys of the `values` that are not in `excluded_values`.
+template <typename Value>
+Keys make_keys(const std::set<Value>& values, const std::set<Value>& excluded_values) {
+  std::vector<Value> difference;
+  std::ranges::set_difference(values, excluded_values, std::back_inserter(difference));
   Keys keys;
-  for (const auto& value : values) {
+  for (const Value& value : difference) {
     keys.insert(make_key(value));
   }
   return keys;
 }
 
-std::vector<std::pair<Set, Keys>> list_sets(const BridgePortFilter::Contents& contents) {
+/// The table has `previous`, and what its rules have added.
+void write_elements(Batch& batch, const Contents& previous, const Contents& contents) {
+  visit_sets([&](const Set& set, auto member) {
+    if (set.is_dynamic) {
+      replace_elements(batch, set, make_keys(contents.*member, {}));
+    } else {
+      remove_elements(batch, set, make_keys(previous.*member, contents.*member));
+      add_elements(batch, set, make_keys(contents.*member, previous.*member));
+    }
+  });
+  replace_elements(batch, kNewPorts, {});
+  replace_elements(batch, kProbedPorts, {});
   // Every IP stack announces itself with a broadcast or an MLD report.
   const Keys flood_macs = {std::string(ETH_ALEN, '\xff'), {0x33, 0x33, 0, 0, 0, 0x16}};
-  return {{kAdoptedBridges, make_keys(contents.adopted_bridge_names)},
-          {kAttachedPorts, make_keys(contents.attached_ifindexes)},
-          {kNewPorts, {}},
-          {kOpenBridges, make_keys(contents.open_bridge_names)},
-          {kOpenPorts, make_keys(contents.open_ifindexes)},
-          {kOpenTaps, make_keys(contents.open_tap_ifindexes)},
-          {kAdmittedPorts, make_keys(contents.admitted_ifindexes)},
-          {kProbedPorts, {}},
-          {kFloodMacs, contents.opens_new_bridges ? flood_macs : Keys()}};
+  replace_elements(batch, kFloodMacs, contents.opens_new_bridges ? flood_macs : Keys());
 }
 
 enum class Field : uint8_t { kInputPort, kOutputPort, kBridge, kDestinationMac };
@@ -178,6 +198,20 @@ void add_input_chain(Batch& batch) {
 
 }  // namespace
 
+void BridgePortFilter::Contents::add_elements(const Contents& other) {
+  visit_sets([&](const Set&, auto member) {
+    (this->*member).insert((other.*member).begin(), (other.*member).end());
+  });
+}
+
+void BridgePortFilter::Contents::remove_elements(const Contents& other) {
+  visit_sets([&](const Set&, auto member) {
+    for (const auto& value : other.*member) {
+      (this->*member).erase(value);
+    }
+  });
+}
+
 nl_sock* BridgePortFilter::get_socket() {
   if (!socket_) {
     socket_ = open_rule_socket();
@@ -222,10 +256,12 @@ bool BridgePortFilter::read_foreign_changes() {
 int BridgePortFilter::replace_tables(const Contents& contents) {
   Batch batch(kAdoptedTableName);
   reset_adopted_table(batch, NFPROTO_BRIDGE);
-  for (const auto& [set, keys] : list_sets(contents)) {
+  for (const Set& set : {kAdoptedBridges, kAttachedPorts, kNewPorts, kOpenBridges, kOpenPorts,
+                         kOpenTaps, kAdmittedPorts, kProbedPorts, kFloodMacs}) {
     add_set(batch, set);
-    replace_elements(batch, set, keys);
+    replace_elements(batch, set, {});
   }
+  write_elements(batch, {}, contents);
   add_forward_hooks(batch);
   add_forward_rules(batch, can_match_bridge_);
   add_input_chain(batch);
@@ -243,9 +279,7 @@ void BridgePortFilter::write_tables(const Contents& contents) {
   const std::optional<Contents> previous = std::exchange(contents_, std::nullopt);
   if (previous && previous->fragment_mask_seed == contents.fragment_mask_seed) {
     Batch batch(kAdoptedTableName);
-    for (const auto& [set, keys] : list_sets(contents)) {
-      replace_elements(batch, set, keys);
-    }
+    write_elements(batch, *previous, contents);
     // It fails if a flush has come in between.
     if (batch.run_commands(get_socket()) >= 0) {
       contents_ = contents;

@@ -32,6 +32,9 @@ class BridgePortFilter {
     FragmentMaskSeed fragment_mask_seed = {};
 
     bool operator==(const Contents&) const = default;
+    /// These two change only the sets.
+    void add_elements(const Contents& other);
+    void remove_elements(const Contents& other);
   };
 
   /// Also repairs the tables if another writer has changed them. Otherwise equal `contents` cause

@@ -3,7 +3,10 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <netinet/in.h>
+#include <netlink/attr.h>
+#include <netlink/msg.h>
 
+#include <array>
 #include <cstring>
 #include <memory>
 
@@ -13,9 +16,27 @@
 namespace overlay::io {
 namespace {
 
+bool is_tenant_type(std::string_view type) {
+  return type == "bridge" || type == "geneve" || type == "tun" || type == "vxlan";
+}
+
+bool is_about_tenant_device(nlmsghdr* header, const std::set<int>& known_ifindexes) {
+  if (header->nlmsg_type != RTM_NEWLINK && header->nlmsg_type != RTM_DELLINK) {
+    return false;
+  }
+  const auto* link = static_cast<const ifinfomsg*>(::nlmsg_data(header));
+  const nlattr* info = ::nlmsg_find_attr(header, sizeof *link, IFLA_LINKINFO);
+  const nlattr* kind = info != nullptr ? ::nla_find(static_cast<nlattr*>(::nla_data(info)),
+                                                    ::nla_len(info), IFLA_INFO_KIND)
+                                       : nullptr;
+  return !known_ifindexes.contains(link->ifi_index) &&
+         (link->ifi_family == AF_BRIDGE ||
+          ::nlmsg_find_attr(header, sizeof *link, IFLA_MASTER) != nullptr ||
+          (kind != nullptr && is_tenant_type(::nla_get_string(kind))));
+}
+
 /// Routes are no evidence, because a routing daemon may install them after the start.
 void add_unnumbered_interfaces(std::set<std::string>& names) {
-  static const std::set<std::string_view> tenant_types = {"bridge", "geneve", "tun", "vxlan"};
   nl_cache* cache = nullptr;
   check_netlink_result(
       ::rtnl_link_alloc_cache(open_netlink_socket(NETLINK_ROUTE).get(), AF_UNSPEC, &cache),
@@ -26,7 +47,7 @@ void add_unnumbered_interfaces(std::set<std::string>& names) {
     auto* link = reinterpret_cast<rtnl_link*>(entry);
     const char* type = ::rtnl_link_get_type(link);
     if ((::rtnl_link_get_flags(link) & (IFF_UP | IFF_LOOPBACK | IFF_NOARP)) == IFF_UP &&
-        ::rtnl_link_get_master(link) == 0 && (type == nullptr || !tenant_types.contains(type))) {
+        ::rtnl_link_get_master(link) == 0 && (type == nullptr || !is_tenant_type(type))) {
       names.insert(::rtnl_link_get_name(link));
     }
   }
@@ -71,6 +92,18 @@ SendingInterfaces find_sending_interfaces(wire::Ipv4Address address) {
     add_unnumbered_interfaces(interfaces.names);
   }
   return interfaces;
+}
+
+bool read_host_notifications(int socket, const std::set<int>& known_ifindexes) {
+  alignas(nlmsghdr) std::array<char, 8192> buffer;
+  auto* header = reinterpret_cast<nlmsghdr*>(buffer.data());
+  bool has_host_notification = false;
+  ssize_t size = 0;
+  while ((size = ::recv(socket, buffer.data(), buffer.size(), 0)) >= 0 || errno == ENOBUFS) {
+    has_host_notification |= size < 0 || ::nlmsg_ok(header, static_cast<int>(size)) == 0 ||
+                             !is_about_tenant_device(header, known_ifindexes);
+  }
+  return has_host_notification;
 }
 
 }  // namespace overlay::io

@@ -22,4 +22,8 @@ struct SendingInterfaces {
 /// uplinks.
 SendingInterfaces find_sending_interfaces(wire::Ipv4Address address);
 
+/// Empties `socket`, which is subscribed to link and IPv4 address notifications. Returns false if
+/// all were about tenants' devices, and none about `known_ifindexes`.
+bool read_host_notifications(int socket, const std::set<int>& known_ifindexes);
+
 }  // namespace overlay::io

@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "bridge/fast_path/tunnel_detours.h"
+#include "bridge/vxlan_network.h"
 
 namespace overlay::bridge {
 namespace {
@@ -60,7 +61,26 @@ void FastPath::set_captured_vms(std::set<AddressKey> vms) {
   captured_vms_ = std::move(vms);
 }
 
-void FastPath::update_paths(std::span<const Link> links) {
+void FastPath::invalidate_devices(const std::set<int>& ifindexes) {
+  invalid_devices_.insert(ifindexes.begin(), ifindexes.end());
+}
+
+void FastPath::invalidate_ports(const std::set<int>& ifindexes) {
+  invalid_ports_.insert(ifindexes.begin(), ifindexes.end());
+}
+
+void FastPath::add_expected_state(ExpectedDevice& device) const {
+  const int ifindex = device.link.ifindex;
+  device.tcx_program_counts = filters_.find_tcx_program_counts(ifindex);
+  device.transmit_queue_count = queues_.find_queue_count(ifindex);
+  if (const auto entry = devices_.find(ifindex);
+      entry != devices_.end() && entry->second.role == kRoleTunnel &&
+      steering_.get_owner() == kOwnerDaemon && needs_detour(filters_.get_filters(), device.link)) {
+    device.static_macs = {kDetourMac, kGroupDetourMac};
+  }
+}
+
+void FastPath::update_paths(const LinkIndex& links) {
   try {
     apply_changes(links);
     host_obstacle_.clear();
@@ -69,7 +89,7 @@ void FastPath::update_paths(std::span<const Link> links) {
   }
 }
 
-void FastPath::apply_changes(std::span<const Link> links) {
+void FastPath::apply_changes(const LinkIndex& links) {
   for (const Routes::Prefix& prefix : routes_.consume_changes()) {
     next_hops_.invalidate_peers(prefix);
   }
@@ -81,13 +101,27 @@ void FastPath::apply_changes(std::span<const Link> links) {
   if (have_filters_changed) {
     next_hops_.invalidate_peers({});
   }
-  const bool have_devices_changed = needs_devices_ && read_devices(links);
-  if (have_filters_changed || needs_devices_ || needs_ports_) {
-    select_port_modes(links);
+  if (needs_all_devices_) {
+    needs_host_devices_ = true;
+    for (const Link& link : links.get_links()) {
+      invalid_devices_.insert(link.ifindex);
+    }
+    invalid_ports_.insert(invalid_devices_.begin(), invalid_devices_.end());
   }
-  if (needs_devices_) {
-    update_tunnel_detours(steering_, netlink_, links, filters_.get_filters(), *modes_);
+  const std::map<int, SteeringDevice> changed_devices = read_ports();
+  bool have_devices_changed = needs_host_devices_ && read_host_devices(links);
+  have_devices_changed |= read_device_filters(links);
+  select_port_modes(links, have_filters_changed || needs_ports_ ? devices_ : changed_devices);
+  if (needs_all_devices_) {
+    // An earlier process has written the modes of other slots.
+    for (uint32_t slot_index = 0; slot_index < kSlotCount; ++slot_index) {
+      if (!port_selections_.contains(slot_index)) {
+        set_port_mode(slot_index, kSlowPath);
+      }
+    }
   }
+  update_tunnel_detours(steering_, netlink_, links, changed_devices, filters_.get_filters(),
+                        *modes_);
   if (have_filters_changed || have_devices_changed || needs_peers_) {
     select_receive_modes();
   }
@@ -99,30 +133,64 @@ void FastPath::apply_changes(std::span<const Link> links) {
        .lane_port_count = static_cast<uint32_t>(settings_.worker_count * wire::kLaneCount),
        .filters = filters_.get_filters(),
        .queues = queues_,
-       .links = links});
-  needs_devices_ = needs_peers_ = needs_ports_ = false;
+       .links = links.get_links()});
+  needs_all_devices_ = needs_host_devices_ = needs_peers_ = needs_ports_ = false;
+  invalid_devices_.clear();
+  invalid_ports_.clear();
 }
 
-bool FastPath::read_devices(std::span<const Link> links) {
-  devices_ = steering_.list_devices();
+std::map<int, SteeringDevice> FastPath::read_ports() {
+  std::map<int, SteeringDevice> devices;
+  for (const int ifindex : invalid_ports_) {
+    const auto previous = devices_.extract(ifindex);
+    const std::optional<SteeringDevice> device = steering_.find_device(ifindex);
+    if (device && (device->role == kRoleGuest || device->role == kRoleTunnel)) {
+      devices_[ifindex] = devices[ifindex] = *device;
+    }
+    if (previous.empty() == devices.contains(ifindex)) {
+      invalid_devices_.insert(ifindex);
+    }
+    if (previous && previous.mapped().role == kRoleGuest &&
+        (!device || device->role != kRoleGuest || device->slot != previous.mapped().slot)) {
+      port_selections_.erase(previous.mapped().slot);
+      set_port_mode(previous.mapped().slot, kSlowPath);
+    }
+  }
+  return devices;
+}
+
+bool FastPath::read_device_filters(const LinkIndex& links) {
   std::vector<int> ifindexes;
+  for (const int ifindex : invalid_devices_) {
+    if (links.find_link(ifindex) != nullptr &&
+        (devices_.contains(ifindex) || find_link(uplinks_, ifindex) != nullptr)) {
+      ifindexes.push_back(ifindex);
+    } else {
+      filters_.forget_device(ifindex);
+    }
+  }
+  return filters_.read_device_filters(netlink_, ifindexes,
+                                      static_cast<HookType>(steering_.get_state().hook_type));
+}
+
+bool FastPath::read_host_devices(const LinkIndex& links) {
+  const std::map<int, SteeringDevice> devices = steering_.list_devices();
   std::vector<Link> uplinks;
   std::map<int, RouteState> route_states;
-  for (const Link& link : links) {
-    const auto device = devices_.find(link.ifindex);
-    const SteeringRole role = device != devices_.end() ? device->second.role : kRoleOtherPort;
-    if (role == kRoleUplink || role == kRoleGuest || role == kRoleTunnel) {
-      ifindexes.push_back(link.ifindex);
-    }
+  for (const Link& link : links.get_links()) {
+    const auto device = devices.find(link.ifindex);
+    const SteeringRole role = device != devices.end() ? device->second.role : kRoleOtherPort;
     if (role == kRoleUplink) {
       uplinks.push_back(link);
+      invalid_devices_.insert(link.ifindex);
     }
     if (role == kRoleUplink || (role == kRoleOtherPort && link.master_ifindex == 0)) {
       route_states[link.ifindex] = {link.is_up, link.has_carrier, link.mtu, link.name,
                                     link.addresses};
     }
   }
-  const bool have_queues_changed = queues_.verify_devices(links);
+  std::ranges::sort(uplinks, {}, &Link::ifindex);
+  const bool have_queues_changed = queues_.verify_devices(links.get_links());
   if (std::exchange(route_states_, route_states) != route_states || have_queues_changed) {
     next_hops_.invalidate_peers({});
   }
@@ -132,9 +200,7 @@ bool FastPath::read_devices(std::span<const Link> links) {
   const bool have_uplinks_changed =
       !std::ranges::equal(uplinks, uplinks_, {}, get_identity, get_identity);
   uplinks_ = std::move(uplinks);
-  return filters_.read_device_filters(netlink_, ifindexes,
-                                      static_cast<HookType>(steering_.get_state().hook_type)) ||
-         have_uplinks_changed;
+  return have_uplinks_changed;
 }
 
 void FastPath::select_receive_modes() {
@@ -149,20 +215,16 @@ void FastPath::select_receive_modes() {
   store_mode(modes_->geneve_receive_mode, geneve_receive_.mode);
 }
 
-void FastPath::select_port_modes(std::span<const Link> links) {
-  std::map<int, const Link*> links_by_ifindex;
-  for (const Link& link : links) {
-    links_by_ifindex[link.ifindex] = &link;
-  }
-  port_selections_.clear();
-  for (const auto& [ifindex, device] : devices_) {
-    const Link* port = links_by_ifindex[ifindex];
+void FastPath::select_port_modes(const LinkIndex& links,
+                                 const std::map<int, SteeringDevice>& devices) {
+  for (const auto& [ifindex, device] : devices) {
+    const Link* port = links.find_link(ifindex);
     if (device.role != kRoleGuest || device.slot == 0 || port == nullptr) {
       continue;
     }
     const SteeringSlot& slot = steering_.get_slots()[device.slot];
-    const Link* bridge = links_by_ifindex[port->master_ifindex];
-    const Link* tunnel = links_by_ifindex[static_cast<int>(slot.tunnel_ifindex)];
+    const Link* bridge = links.find_link(port->master_ifindex);
+    const Link* tunnel = links.find_link(static_cast<int>(slot.tunnel_ifindex));
     Selection<FastPathMode>& selection = port_selections_[device.slot];
     if (!settings_.is_enabled) {
       selection = {kSlowPath, kDisabledReason};
@@ -173,15 +235,14 @@ void FastPath::select_port_modes(std::span<const Link> links) {
     } else {
       selection = select_port_mode(filters_.get_filters(), *bridge, *tunnel, *port);
     }
+    set_port_mode(device.slot, selection.mode);
   }
-  for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
-    const auto selection = port_selections_.find(slot);
-    const FastPathMode mode =
-        selection != port_selections_.end() ? selection->second.mode : kSlowPath;
-    // A store would take the cache line from every CPU that forwards.
-    if (modes_->port_modes[slot] != mode) {
-      store_mode(modes_->port_modes[slot], mode);
-    }
+}
+
+void FastPath::set_port_mode(uint32_t slot_index, FastPathMode mode) {
+  // A store would take the cache line from every CPU that forwards.
+  if (modes_->port_modes[slot_index] != mode) {
+    store_mode(modes_->port_modes[slot_index], mode);
   }
 }
 
@@ -192,7 +253,7 @@ void FastPath::select_slow_path(const std::string& reason) {
     uplinks_.clear();
     route_states_.clear();
   }
-  needs_devices_ = needs_poll_ = needs_peers_ = true;
+  needs_all_devices_ = needs_poll_ = needs_peers_ = true;
 }
 
 void FastPath::extend_bypass(std::chrono::steady_clock::time_point end_time) {

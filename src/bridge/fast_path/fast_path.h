@@ -2,8 +2,10 @@
 // with the host's filters and routes. The maps outlast the process, and the next one corrects them.
 #pragma once
 
+#include "bridge/device_check.h"
 #include "bridge/fast_path/filter_monitor.h"
 #include "bridge/fast_path/next_hop_table.h"
+#include "bridge/link_index.h"
 #include "bridge/steering.h"
 
 namespace overlay::bridge {
@@ -43,17 +45,25 @@ class FastPath {
   /// Call update_paths() while one of them is readable.
   std::vector<int> list_descriptors() const;
 
-  /// These four take effect at the next update_paths().
+  /// These take effect at the next update_paths().
   void set_peers(std::vector<wire::Ipv4Address> sorted_peers);
   /// The VMs whose frames overlayd must see. The keys have slot 0.
   void set_captured_vms(std::set<AddressKey> vms);
-  /// After a change of the devices, their filters or the classifier's slots.
-  void invalidate_devices() { needs_devices_ = true; }
+  /// After a change of these devices or their filters.
+  void invalidate_devices(const std::set<int>& ifindexes);
+  /// After PortBinder has bound these devices, which must include all ports of their bridges.
+  void invalidate_ports(const std::set<int>& ifindexes);
+  /// After a change of the uplinks, or of a device that a route can use.
+  void invalidate_host_devices() { needs_host_devices_ = true; }
+  /// At intervals.
+  void invalidate_failed_devices() { needs_host_devices_ |= queues_.has_failure(); }
   /// At intervals, for the changes that Linux does not announce.
   void request_poll() { needs_poll_ = true; }
 
   /// Selects the slow path for everything if it cannot read the filters or routes.
-  void update_paths(std::span<const Link> links);
+  void update_paths(const LinkIndex& links);
+  /// Adds what the selected paths assume of the device.
+  void add_expected_state(ExpectedDevice& device) const;
 
   /// See FastPathModes::bypass_end_ns.
   void extend_bypass(std::chrono::steady_clock::time_point end_time);
@@ -66,11 +76,15 @@ class FastPath {
   /// What the routes through a device depend on: its state, MTU, name and addresses.
   using RouteState = std::tuple<bool, bool, uint32_t, std::string, std::vector<uint32_t>>;
 
-  void apply_changes(std::span<const Link> links);
-  /// Returns true if the receive modes may have changed.
-  bool read_devices(std::span<const Link> links);
+  void apply_changes(const LinkIndex& links);
+  /// Each returns true if the receive modes may have changed.
+  bool read_host_devices(const LinkIndex& links);
+  bool read_device_filters(const LinkIndex& links);
+  /// Returns the classifier's entries for `invalid_ports_`.
+  std::map<int, SteeringDevice> read_ports();
   void select_receive_modes();
-  void select_port_modes(std::span<const Link> links);
+  void select_port_modes(const LinkIndex& links, const std::map<int, SteeringDevice>& devices);
+  void set_port_mode(uint32_t slot_index, FastPathMode mode);
   void select_slow_path(const std::string& reason);
 
   Steering& steering_;
@@ -84,7 +98,10 @@ class FastPath {
   NextHopTable next_hops_;
   std::vector<wire::Ipv4Address> peers_;
   std::set<AddressKey> captured_vms_;
+  /// The classifier's entries for the guest ports and the VXLAN devices.
   std::map<int, SteeringDevice> devices_;
+  std::set<int> invalid_devices_;
+  std::set<int> invalid_ports_;
   std::vector<Link> uplinks_;
   std::map<int, RouteState> route_states_;
   Selection<ReceiveMode> vxlan_receive_;
@@ -93,7 +110,8 @@ class FastPath {
   std::map<uint32_t, Selection<FastPathMode>> port_selections_;
   /// Not empty while everything is on the slow path.
   std::string host_obstacle_;
-  bool needs_devices_ = true;
+  bool needs_all_devices_ = true;
+  bool needs_host_devices_ = true;
   bool needs_poll_ = true;
   bool needs_peers_ = true;
   bool needs_ports_ = true;

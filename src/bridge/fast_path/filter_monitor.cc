@@ -65,30 +65,43 @@ bool FilterMonitor::poll_unannounced_changes() {
 
 bool FilterMonitor::read_device_filters(Netlink& netlink, std::span<const int> ifindexes,
                                         HookType hook_type) {
-  FilteredDevices devices;
-  const std::multimap<int, std::string> qdiscs = netlink.list_all_qdiscs();
+  bool has_changed = false;
   for (const int ifindex : ifindexes) {
-    const auto has_qdisc = [&](std::string_view kind) {
-      const auto [begin, end] = qdiscs.equal_range(ifindex);
-      return std::any_of(begin, end, [&](const auto& qdisc) { return qdisc.second == kind; });
-    };
     const auto count_filters = [&](bool includes_ingress) {
       return std::ranges::count_if(
           netlink.list_filter_handles(ifindex, includes_ingress),
           [](uint32_t handle) { return handle != kIngressSite.filter_handle; });
     };
-    const size_t own_program_count = hook_type == HookType::kTcx ? 1 : 0;
+    const auto filter_count = count_filters(true);
+    auto egress_count = filter_count != 0 ? count_filters(false) : 0;
     // An `ingress` qdisc lists its filters for both directions.
-    const auto egress_count = has_qdisc("clsact") ? count_filters(false) : 0;
-    if (egress_count != 0 || count_tcx_programs(ifindex, kEgressSite) > own_program_count) {
-      devices.egress_ifindexes.insert(ifindex);
+    if (egress_count != 0 && egress_count * 2 == filter_count &&
+        std::ranges::count(netlink.list_qdiscs(ifindex), "ingress") != 0) {
+      egress_count = 0;
     }
-    if (((has_qdisc("clsact") || has_qdisc("ingress")) && count_filters(true) > egress_count) ||
-        count_tcx_programs(ifindex, kIngressSite) > own_program_count) {
-      devices.ingress_ifindexes.insert(ifindex);
-    }
+    const TcxProgramCounts programs = tcx_program_counts_[ifindex] = count_tcx_programs(ifindex);
+    const size_t own_program_count = hook_type == HookType::kTcx ? 1 : 0;
+    const auto record_state = [&](std::set<int>& filtered_ifindexes, bool is_filtered) {
+      has_changed |= is_filtered ? filtered_ifindexes.insert(ifindex).second
+                                 : filtered_ifindexes.erase(ifindex) != 0;
+    };
+    record_state(filters_.devices.egress_ifindexes,
+                 egress_count != 0 || programs.egress > own_program_count);
+    record_state(filters_.devices.ingress_ifindexes,
+                 filter_count > egress_count || programs.ingress > own_program_count);
   }
-  return std::exchange(filters_.devices, devices) != devices;
+  return has_changed;
+}
+
+void FilterMonitor::forget_device(int ifindex) {
+  tcx_program_counts_.erase(ifindex);
+  filters_.devices.egress_ifindexes.erase(ifindex);
+  filters_.devices.ingress_ifindexes.erase(ifindex);
+}
+
+std::optional<TcxProgramCounts> FilterMonitor::find_tcx_program_counts(int ifindex) const {
+  const auto counts = tcx_program_counts_.find(ifindex);
+  return counts != tcx_program_counts_.end() ? std::optional(counts->second) : std::nullopt;
 }
 
 void FilterMonitor::merge_rulesets() {

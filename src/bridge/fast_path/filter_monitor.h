@@ -20,12 +20,17 @@ class FilterMonitor {
   bool read_announced_changes();
   /// The legacy tables and br_netfilter, whose changes Linux does not announce.
   bool poll_unannounced_changes();
+  /// Those of other devices stay as they were read.
   bool read_device_filters(Netlink& netlink, std::span<const int> ifindexes, HookType hook_type);
+  void forget_device(int ifindex);
+  /// What read_device_filters() has found, if it has read the device.
+  std::optional<TcxProgramCounts> find_tcx_program_counts(int ifindex) const;
 
  private:
   void merge_rulesets();
 
   HostFilters filters_;
+  std::map<int, TcxProgramCounts> tcx_program_counts_;
   io::firewall::NftablesMonitor nftables_monitor_;
   /// Invalid if the kernel has no IPsec.
   common::FileDescriptor ipsec_monitor_;

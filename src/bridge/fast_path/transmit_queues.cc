@@ -25,21 +25,6 @@ namespace {
 constexpr std::chrono::seconds kRetryInterval(60);
 constexpr size_t kHoldCapacityBytes = size_t{128} << 20;
 
-/// The queues that are in use. A link's own attribute has the number that it can have.
-uint32_t get_transmit_queue_count(const Link& link) {
-  ethtool_channels channels = {.cmd = ETHTOOL_GCHANNELS};
-  ifreq request = io::make_interface_request(link.name);
-  request.ifr_data = reinterpret_cast<char*>(&channels);
-  try {
-    io::run_interface_request(SIOCETHTOOL, request);
-  } catch (const std::system_error& error) {
-    if (error.code() != std::errc::operation_not_supported) {
-      throw;
-    }
-  }
-  return std::max(channels.tx_count + channels.combined_count, 1U);
-}
-
 void put_queue_action(nl_msg* message, uint32_t queue_count) {
   using io::nftables::put_nested;
   put_nested(message, TCA_BPF_ACT, [&] {
@@ -59,6 +44,20 @@ void put_queue_action(nl_msg* message, uint32_t queue_count) {
 
 }  // namespace
 
+uint32_t get_transmit_queue_count(const Link& link) {
+  ethtool_channels channels = {.cmd = ETHTOOL_GCHANNELS};
+  ifreq request = io::make_interface_request(link.name);
+  request.ifr_data = reinterpret_cast<char*>(&channels);
+  try {
+    io::run_interface_request(SIOCETHTOOL, request);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::operation_not_supported) {
+      throw;
+    }
+  }
+  return std::max(channels.tx_count + channels.combined_count, 1U);
+}
+
 std::optional<std::string> TransmitQueues::prepare_device(std::span<const Link> links,
                                                           const Link& device) {
   if (!results_.contains(device.ifindex)) {
@@ -68,6 +67,7 @@ std::optional<std::string> TransmitQueues::prepare_device(std::span<const Link> 
 }
 
 bool TransmitQueues::verify_devices(std::span<const Link> links) {
+  queue_counts_.clear();
   const auto previous_results = std::exchange(results_, {});
   for (const auto& [ifindex, result] : previous_results) {
     if (const Link* device = find_link(links, ifindex)) {
@@ -75,6 +75,15 @@ bool TransmitQueues::verify_devices(std::span<const Link> links) {
     }
   }
   return results_ != previous_results;
+}
+
+bool TransmitQueues::has_failure() const {
+  return std::ranges::any_of(results_, [](const auto& entry) { return entry.second.has_value(); });
+}
+
+std::optional<uint32_t> TransmitQueues::find_queue_count(int ifindex) const {
+  const auto count = queue_counts_.find(ifindex);
+  return count != queue_counts_.end() ? std::optional(count->second) : std::nullopt;
 }
 
 std::optional<std::string> TransmitQueues::add_filters(std::span<const Link> links,
@@ -98,7 +107,7 @@ void TransmitQueues::prepare_nic(const Link& link) {
   if (link.root_qdisc == "mqprio" || link.root_qdisc == "taprio") {
     throw std::runtime_error(fmt::format("its {} qdisc selects them", link.root_qdisc));
   }
-  const uint32_t queue_count = get_transmit_queue_count(link);
+  const uint32_t queue_count = queue_counts_[link.ifindex] = get_transmit_queue_count(link);
   if (queue_count == 1 && link.root_qdisc != "fq_codel") {
     return;
   }

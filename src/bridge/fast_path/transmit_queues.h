@@ -10,6 +10,9 @@
 
 namespace overlay::bridge {
 
+/// The queues that are in use. A link's own attribute has the number that it can have.
+uint32_t get_transmit_queue_count(const Link& link);
+
 class TransmitQueues {
  public:
   TransmitQueues(Steering& steering, Netlink& netlink) : steering_(steering), netlink_(netlink) {}
@@ -18,6 +21,9 @@ class TransmitQueues {
   std::optional<std::string> prepare_device(std::span<const Link> links, const Link& device);
   /// Repeats that for all earlier devices. Returns true if a result has changed.
   bool verify_devices(std::span<const Link> links);
+  bool has_failure() const;
+  /// What it has last read from the NIC, if it has examined that.
+  std::optional<uint32_t> find_queue_count(int ifindex) const;
 
  private:
   struct Nic {
@@ -37,6 +43,7 @@ class TransmitQueues {
   Netlink& netlink_;
   std::map<int, std::optional<std::string>> results_;
   std::map<int, Nic> nics_;
+  std::map<int, uint32_t> queue_counts_;
 };
 
 }  // namespace overlay::bridge

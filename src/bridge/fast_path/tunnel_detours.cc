@@ -6,34 +6,33 @@
 
 namespace overlay::bridge {
 
-void remove_detour_entries(Netlink& netlink, const std::set<int>& kept_tunnels) {
+void remove_detour_entries(Netlink& netlink, int tunnel_ifindex) {
   // A device that learns also has one for each guest whose frames have taken the detour.
-  for (const FdbEntry& entry : netlink.list_fdb_entries()) {
-    if (entry.remote_address == INADDR_LOOPBACK && !kept_tunnels.contains(entry.ifindex)) {
+  for (const FdbEntry& entry : netlink.list_fdb_entries(tunnel_ifindex)) {
+    if (entry.remote_address == INADDR_LOOPBACK) {
       netlink.remove_fdb_entry(entry);
     }
   }
 }
 
-void update_tunnel_detours(const Steering& steering, Netlink& netlink, std::span<const Link> links,
-                           const HostFilters& filters, FastPathModes& modes) {
+void update_tunnel_detours(const Steering& steering, Netlink& netlink, const LinkIndex& links,
+                           const std::map<int, SteeringDevice>& devices, const HostFilters& filters,
+                           FastPathModes& modes) {
   // A hand-back removes the entries, after the frames in the qdisc have used them.
   if (steering.get_owner() != kOwnerDaemon) {
     return;
   }
-  const std::map<int, SteeringDevice> devices = steering.list_devices();
   std::set<int> tunnels;
-  for (const Link& link : links) {
-    const auto device = devices.find(link.ifindex);
-    if (device != devices.end() && device->second.role == kRoleTunnel &&
-        needs_detour(filters, link)) {
+  std::set<int> plain_tunnels;
+  for (const auto& [ifindex, device] : devices) {
+    const Link* link = device.role == kRoleTunnel ? links.find_link(ifindex) : nullptr;
+    if (link != nullptr && needs_detour(filters, *link)) {
       for (const wire::MacAddress mac : {kDetourMac, kGroupDetourMac}) {
-        netlink.add_fdb_entry({link.ifindex, mac, INADDR_LOOPBACK});
+        netlink.add_fdb_entry({ifindex, mac, INADDR_LOOPBACK});
       }
-      tunnels.insert(link.ifindex);
+      tunnels.insert(ifindex);
     }
   }
-  bool has_detour_ended = false;
   for (const auto& [ifindex, device] : devices) {
     if (device.role != kRoleGuest) {
       continue;
@@ -42,11 +41,13 @@ void update_tunnel_detours(const Steering& steering, Netlink& netlink, std::span
     const bool has_detour = tunnels.contains(tunnel);
     if (modes.has_detour[device.slot] != has_detour) {
       std::atomic_ref(modes.has_detour[device.slot]).store(has_detour);
-      has_detour_ended |= !has_detour;
+      if (!has_detour && tunnel != 0) {
+        plain_tunnels.insert(tunnel);
+      }
     }
   }
-  if (has_detour_ended) {
-    remove_detour_entries(netlink, tunnels);
+  for (const int tunnel : plain_tunnels) {
+    remove_detour_entries(netlink, tunnel);
   }
 }
 

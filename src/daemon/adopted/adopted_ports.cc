@@ -6,7 +6,6 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
-#include <ctime>
 
 #include "bridge/uplink_offloads.h"
 #include "protocol/stage.h"
@@ -22,15 +21,9 @@ constexpr protocol::Duration kEvidencePollInterval = 20ms;
 constexpr protocol::Duration kRetryInterval = 200ms;
 /// For the changes that cause no link event, such as a detached program or a flushed entry.
 constexpr protocol::Duration kVerificationInterval = 1s;
-/// On a host with many ports, the interval is this many times the CPU time of one verification.
-constexpr int kVerificationIntervalFactor = 20;
+/// In each interval, besides the uplinks and the segmenter. A network with one guest has four.
+constexpr size_t kVerifiedDeviceCount = 48;
 constexpr size_t kMaxReportedProblemCount = 16;
-
-std::chrono::nanoseconds get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
 
 bridge::GuestLocation get_location(const schema::Vm& vm, wire::Ipv4Address address) {
   if (vm.host_address() == address) {
@@ -118,8 +111,8 @@ AdoptedPorts::Classifier::Classifier(bridge::Steering steering, AdoptedPorts& ow
     : steering(std::move(steering)),
       leaving_guests(owner.loop_, owner.host_, netlink, owner.config_.runtime_directory),
       shared_addresses(owner.loop_, netlink, this->steering),
-      watch(owner.loop_.watch_descriptor(monitor.get_descriptor(), [this, &owner] {
-        owner.needs_links_ |= monitor.consume_changes();
+      watch(owner.loop_.watch_descriptor(links.get_descriptor(), [this, &owner] {
+        links.read_notifications();
         owner.needs_update_ = true;
         owner.timer_.start({});
       })) {}
@@ -140,6 +133,7 @@ AdoptedPorts::AdoptedPorts(const Config& config, EventLoop& loop, HostResources&
 
 void AdoptedPorts::set_uplink(const io::Uplink& uplink) {
   vxlan_socket_ = uplink.get_vxlan_socket();
+  invalidate_all_networks();
   try {
     if (needs_classifier_) {
       open_classifier();
@@ -148,7 +142,7 @@ void AdoptedPorts::set_uplink(const io::Uplink& uplink) {
     share_fast_path_maps();
   } catch (const std::runtime_error&) {
     // The pending or periodic update_ports() fails in the same way, and reports it.
-    needs_links_ = true;
+    invalidate_host_devices();
   }
 }
 
@@ -160,7 +154,8 @@ void AdoptedPorts::update_redirect() {
     bridge::SocketRedirect sockets(classifier_->steering, vxlan_socket_);
     io::Poller::Watch watch = loop_.watch_descriptor(sockets.get_descriptor(), [this] {
       redirect_->sockets.discard_notifications();
-      needs_links_ = needs_update_ = true;
+      invalidate_host_devices();
+      needs_update_ = true;
       timer_.start({});
     });
     redirect_ = std::make_unique<Redirect>(Redirect{std::move(sockets), std::move(watch)});
@@ -212,7 +207,7 @@ void AdoptedPorts::open_classifier() {
     redirect_.reset();
   }
   needs_classifier_ = false;
-  needs_links_ = true;
+  needs_record_ = true;
 }
 
 /// No failure here may keep the classifier from being opened.
@@ -280,10 +275,10 @@ void AdoptedPorts::restore_record(Classifier& classifier) {
   bridge::AdoptionRecord record = {
       .hook_type = static_cast<bridge::HookType>(classifier.steering.get_state().hook_type)};
   const bridge::Link* holder =
-      bridge::find_address_holder(classifier.links, config_.uplink.address);
+      bridge::find_address_holder(classifier.links.get_index().get_links(), config_.uplink.address);
   bool has_other_uplink = false;
   for (const auto& [ifindex, device] : classifier.steering.list_devices()) {
-    if (const bridge::Link* link = find_link(classifier.links, ifindex);
+    if (const bridge::Link* link = classifier.links.get_index().find_link(ifindex);
         link != nullptr && device.role == bridge::kRoleUplink) {
       record.uplink_names.push_back(link->name);
       has_other_uplink |= link != holder;
@@ -301,17 +296,28 @@ void AdoptedPorts::save_bridge_names(Classifier& classifier) {
   if (!record_ || classifier.steering.get_owner() != bridge::kOwnerDaemon) {
     return;
   }
-  std::map<uint32_t, std::string> names = record_->bridge_names;
-  for (const bridge::VxlanNetwork& network : bridge::find_vxlan_networks(classifier.links, {})) {
-    std::erase_if(names, [&](const auto& entry) { return entry.second == network.bridge.name; });
-    // JSON takes only UTF-8, and a device's name can have any bytes.
-    if (std::ranges::all_of(network.bridge.name, absl::ascii_isascii)) {
-      names[network.vni] = network.bridge.name;
-    }
-  }
-  if (std::exchange(record_->bridge_names, names) == names) {
+  std::map<uint32_t, std::string> bound_names = classifier.binder.take_bridge_names();
+  // JSON takes only UTF-8, and a device's name can have any bytes.
+  std::erase_if(bound_names, [](const auto& entry) {
+    return !std::ranges::all_of(entry.second, absl::ascii_isascii);
+  });
+  if (std::ranges::all_of(bound_names, [&](const auto& entry) {
+        const auto saved = record_->bridge_names.find(entry.first);
+        return saved != record_->bridge_names.end() && saved->second == entry.second;
+      })) {
     return;
   }
+  std::set<std::string> taken_names;
+  for (const auto& [vni, name] : bound_names) {
+    taken_names.insert(name);
+  }
+  std::map<uint32_t, std::string> names = std::move(bound_names);
+  for (const auto& [vni, name] : record_->bridge_names) {
+    if (!taken_names.contains(name)) {
+      names.try_emplace(vni, name);
+    }
+  }
+  record_->bridge_names = names;
   // overlay-adopt may have changed the file since `record_` was read.
   if (auto record = bridge::load_adoption_record(config_.state_directory)) {
     record->bridge_names = std::move(names);
@@ -319,19 +325,77 @@ void AdoptedPorts::save_bridge_names(Classifier& classifier) {
   }
 }
 
+void AdoptedPorts::update_record(Classifier& classifier) {
+  try {
+    if (std::exchange(needs_record_, false)) {
+      classifier.record_problem.clear();
+      restore_record(classifier);
+    }
+    save_bridge_names(classifier);
+  } catch (const std::runtime_error& error) {
+    classifier.record_problem = fmt::format("cannot save the adoption record: {}", error.what());
+    // The binder then reports the names again.
+    classifier.binder.invalidate_all_groups();
+  }
+}
+
+void AdoptedPorts::invalidate_host_devices() {
+  if (classifier_) {
+    classifier_->checked_owner.reset();
+  }
+}
+
+void AdoptedPorts::invalidate_networks(const schema::TableUpdate& update) {
+  if (!classifier_ || update.is_snapshot()) {
+    return invalidate_all_networks();
+  }
+  bridge::PortBinder& binder = classifier_->binder;
+  for (const schema::Network& network : update.networks()) {
+    binder.invalidate_network(network.vni());
+  }
+  for (const uint32_t vni : update.removed_networks()) {
+    binder.invalidate_network(vni);
+  }
+  for (const schema::Vm& vm : update.vms()) {
+    binder.invalidate_network(vm.vni());
+  }
+  for (const schema::VmKey& vm : update.removed_vms()) {
+    binder.invalidate_network(vm.vni());
+  }
+}
+
+void AdoptedPorts::invalidate_all_networks() {
+  if (classifier_) {
+    classifier_->has_all_networks = false;
+  }
+}
+
 void AdoptedPorts::refresh_links(Classifier& classifier) {
-  needs_links_ |= classifier.monitor.consume_changes();
   // Without tables, the classifier knows the fleet's port, and this process does not.
-  if (const uint16_t port = wire::get_vxlan_port(); host_.state.get_tables().is_loaded()) {
-    needs_links_ |= std::exchange(classifier.steering.get_state().vxlan_port, port) != port;
+  if (const uint16_t port = wire::get_vxlan_port();
+      host_.state.get_tables().is_loaded() &&
+      std::exchange(classifier.steering.get_state().vxlan_port, port) != port) {
+    classifier.binder.invalidate_all_devices();
   }
-  if (!needs_links_) {
-    return;
+  const bridge::LinkCache::Changes changes = classifier.links.refresh_links();
+  bool has_host_device = changes.has_host_device;
+  for (const int ifindex : changes.ifindexes) {
+    classifier.binder.invalidate_device(ifindex);
+    has_host_device |= classifier.host_ifindexes.contains(ifindex);
   }
-  classifier.links = classifier.netlink.list_links();
-  classifier.binder.invalidate_cache();
   if (classifier.fast_path) {
-    classifier.fast_path->get_fast_path().invalidate_devices();
+    classifier.fast_path->get_fast_path().invalidate_devices(changes.ifindexes);
+  }
+  if (const bridge::SteeringOwner owner = classifier.steering.get_owner();
+      std::exchange(classifier.checked_owner, owner) != owner || has_host_device) {
+    check_host_devices(classifier);
+  }
+}
+
+void AdoptedPorts::check_host_devices(Classifier& classifier) {
+  const std::span<const bridge::Link> links = classifier.links.get_index().get_links();
+  if (classifier.fast_path) {
+    classifier.fast_path->get_fast_path().invalidate_host_devices();
   }
   classifier.host_problems.clear();
   // None of these may keep the guests' ports from being bound.
@@ -346,88 +410,120 @@ void AdoptedPorts::refresh_links(Classifier& classifier) {
   record_failure("update the classifier", [&] {
     // First, because the programs of release 0.4.0 need no redirect.
     update_redirect();
+    if (!bridge::FastPath::has_maps(steering)) {
+      classifier.binder.invalidate_all_devices();
+    }
     steering.update_programs(classifier.netlink);
   });
   record_failure("restore the segmenter",
-                 [&] { steering.restore_segmenter(classifier.netlink, classifier.links); });
+                 [&] { steering.restore_segmenter(classifier.netlink, links); });
   record_failure("attach the uplinks", [&] { attach_uplinks(classifier); });
+  classifier.host_ifindexes.clear();
   record_failure("turn off rx-gro-list", [&] {
     for (const auto& [ifindex, device] : steering.list_devices()) {
-      const bridge::Link* link =
-          device.role == bridge::kRoleUplink ? find_link(classifier.links, ifindex) : nullptr;
-      if (link != nullptr) {
-        bridge::turn_off_gro_lists(classifier.links, *link);
+      const bridge::Link* link = classifier.links.get_index().find_link(ifindex);
+      if (link != nullptr && device.role == bridge::kRoleUplink) {
+        for (const bridge::Link* receiver : bridge::list_receiving_devices(links, *link)) {
+          classifier.host_ifindexes.insert(receiver->ifindex);
+        }
+        bridge::turn_off_gro_lists(links, *link);
+      } else if (link != nullptr && device.role == bridge::kRoleSegmenter) {
+        classifier.host_ifindexes.insert({ifindex, link->parent_ifindex});
       }
     }
   });
-  record_failure("attach the ifb devices", [&] { attach_shapers(steering, classifier.links); });
+  record_failure("attach the ifb devices", [&] { attach_shapers(steering, links); });
   if (!classifier.has_movable_entries && steering.get_owner() == bridge::kOwnerDaemon) {
     record_failure("change the forwarding entries", [&] {
-      bridge::make_tunnel_entries_movable(classifier.netlink, classifier.links);
+      bridge::make_tunnel_entries_movable(classifier.netlink, links);
       classifier.has_movable_entries = true;
     });
   }
-  record_failure("save the adoption record", [&] {
-    restore_record(classifier);
-    save_bridge_names(classifier);
-  });
-  needs_links_ = false;
 }
 
-void AdoptedPorts::attach_uplinks(Classifier& classifier) {
-  bridge::Steering& steering = classifier.steering;
+std::set<int> AdoptedPorts::list_uplinks(const Classifier& classifier,
+                                         std::vector<std::string>& problems) const {
+  const bridge::LinkIndex& links = classifier.links.get_index();
   std::set<int> ifindexes;
-  for (const auto& [ifindex, device] : steering.list_devices()) {
-    if (device.role == bridge::kRoleUplink && find_link(classifier.links, ifindex) != nullptr) {
+  for (const bridge::SteeringSlot& slot : classifier.steering.get_slots().subspan(
+           bridge::kFirstUplinkSlot, bridge::kFirstGuestSlot - bridge::kFirstUplinkSlot)) {
+    const auto ifindex = static_cast<int>(slot.ifindex);
+    if (const auto device =
+            links.find_link(ifindex) ? classifier.steering.find_device(ifindex) : std::nullopt;
+        device && device->role == bridge::kRoleUplink) {
       ifindexes.insert(ifindex);
     }
   }
   // Without a record, take-over has chosen the uplinks, or a new classifier has none yet.
-  if (record_ || (ifindexes.empty() && steering.get_owner() == bridge::kOwnerDaemon)) {
+  if (record_ || (ifindexes.empty() && classifier.steering.get_owner() == bridge::kOwnerDaemon)) {
     const std::vector<int> current =
-        select_uplinks(record_.value_or(bridge::AdoptionRecord()), classifier.links,
-                       config_.uplink.address, host_.state.get_tables(), classifier.host_problems);
+        select_uplinks(record_ ? *record_ : bridge::AdoptionRecord(), links.get_links(),
+                       config_.uplink.address, host_.state.get_tables(), problems);
     ifindexes.insert(current.begin(), current.end());
   }
-  for (const int ifindex : ifindexes) {
+  return ifindexes;
+}
+
+void AdoptedPorts::attach_uplinks(Classifier& classifier) {
+  bridge::Steering& steering = classifier.steering;
+  for (const int ifindex : list_uplinks(classifier, classifier.host_problems)) {
     steering.attach_uplink(ifindex);
   }
   if (redirect_) {
-    attach_late_uplinks(steering, classifier.links, redirect_->sockets, classifier.host_problems);
+    attach_late_uplinks(steering, classifier.links.get_index().get_links(), redirect_->sockets,
+                        classifier.host_problems);
   }
 }
 
-bridge::AdoptedNetworks AdoptedPorts::collect_networks() const {
-  bridge::AdoptedNetworks networks;
+std::optional<bridge::AdoptedNetwork> AdoptedPorts::read_network(Classifier& classifier,
+                                                                 uint32_t vni) const {
   const TableSet& tables = host_.state.get_tables();
-  for (const auto& [key, entry] : host_.data_plane->get_ports().get_entries()) {
+  const bridge::LinkIndex& links = classifier.links.get_index();
+  const auto& ports = host_.data_plane->get_ports().get_entries();
+  auto& relays = classifier.relay_ifindexes;
+  for (auto relay = relays.lower_bound({vni, 0});
+       relay != relays.end() && relay->first.vni == vni;) {
+    relay = ports.contains(relay->first) ? std::next(relay) : relays.erase(relay);
+  }
+  const auto get_relay_name = [&](datapath::VmKey key, const io::Port& port) {
+    if (const bridge::Link* relay = links.find_link(relays[key])) {
+      return relay->name;
+    }
+    std::string name = port.get_interface_name();
+    const std::vector<int> ifindexes = links.list_devices_with_name(name);
+    relays[key] = ifindexes.empty() ? 0 : ifindexes.front();
+    return name;
+  };
+  const auto network = tables.get_networks().find(vni);
+  std::optional<bridge::AdoptedNetwork> adopted;
+  for (auto port = ports.lower_bound({vni, 0}); port != ports.end() && port->first.vni == vni;
+       ++port) {
+    const auto& [key, entry] = *port;
     const auto vm = tables.get_vms().find({key.vni, key.mac});
-    const auto network = tables.get_networks().find(key.vni);
     if (entry.vm.port_type() != schema::PORT_TYPE_ADOPTED || vm == tables.get_vms().end() ||
         network == tables.get_networks().end()) {
       continue;
     }
-    const auto [adopted, is_new] = networks.try_emplace(key.vni);
-    if (is_new) {
-      adopted->second.policy = datapath::Policy(network->second);
+    if (!adopted) {
+      adopted.emplace().policy = datapath::Policy(network->second);
       if (record_ && record_->bridge_names.contains(key.vni)) {
-        adopted->second.bridge_name = record_->bridge_names.at(key.vni);
+        adopted->bridge_name = record_->bridge_names.at(key.vni);
       }
     }
-    adopted->second.vms_by_mac[key.mac] = {
+    adopted->vms_by_mac[key.mac] = {
         .interface = vm->second.interface(),
-        .relay_name = entry.port->get_interface_name(),
+        .relay_name = get_relay_name(key, *entry.port),
         .location = get_location(vm->second, config_.uplink.address),
         .is_armed = vm->second.next_host_address() != 0,
         .tags = {vm->second.tags().begin(), vm->second.tags().end()},
         .extra_macs = {vm->second.extra_macs().begin(), vm->second.extra_macs().end()},
         .is_gateway = vm->second.is_gateway()};
     if ((vm->second.is_gateway() || !vm->second.extra_macs().empty()) &&
-        adopted->second.listed_macs.empty()) {
-      adopted->second.listed_macs = list_macs(tables, key.vni);
+        adopted->listed_macs.empty()) {
+      adopted->listed_macs = list_macs(tables, key.vni);
     }
   }
-  return networks;
+  return adopted;
 }
 
 std::optional<std::string> AdoptedPorts::prepare_new_port_hold(Classifier& classifier) {
@@ -446,6 +542,10 @@ std::optional<std::string> AdoptedPorts::prepare_new_port_hold(Classifier& class
       host_.new_port_hold = classifier.new_port_hold;
     }
     classifier.new_port_hold->prepare_slots();
+    // check_host_devices() has emptied the set.
+    if (classifier.host_ifindexes.insert(classifier.new_port_hold->get_ifindex()).second) {
+      classifier.new_port_hold->attach_device();
+    }
     return std::nullopt;
   } catch (const std::runtime_error& error) {
     // If the device was deleted, the next call creates another.
@@ -457,7 +557,10 @@ std::optional<std::string> AdoptedPorts::prepare_new_port_hold(Classifier& class
 void AdoptedPorts::bind_ports(Classifier& classifier,
                               std::span<const bridge::FdbEntry> fdb_entries) {
   std::vector<std::string> problems = classifier.host_problems;
-  classifier.binder.get_other_bridges().set_vms_known(host_.data_plane != nullptr);
+  bridge::PortBinder& binder = classifier.binder;
+  const bridge::LinkIndex& links = classifier.links.get_index();
+  bridge::DeviceSet bound;
+  binder.get_other_bridges().set_vms_known(host_.data_plane != nullptr);
   // A restarted process leaves the ports as they are until it knows its VMs.
   if (host_.data_plane) {
     if (std::optional<std::string> problem = prepare_new_port_hold(classifier)) {
@@ -469,27 +572,43 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
         classifier.new_port_hold->release_frames();
       }
     };
+    if (!std::exchange(classifier.has_all_networks, true)) {
+      binder.invalidate_all_groups();
+      for (const auto& [key, entry] : host_.data_plane->get_ports().get_entries()) {
+        binder.invalidate_network(key.vni);
+      }
+    }
     std::unique_lock update_lock = host_.data_plane->get_ports().get_guests().begin_update();
-    std::ranges::move(
-        classifier.binder.bind_ports(classifier.links, collect_networks(), fdb_entries),
-        std::back_inserter(problems));
-    publish_slots();
+    bound = binder.bind_changed_ports(
+        links, [&](uint32_t vni) { return read_network(classifier, vni); }, fdb_entries);
+    share_fast_path_maps();
+    const bool has_slot_changes = binder.take_slot_changes();
+    if (has_slot_changes) {
+      publish_slots();
+    }
     update_lock.unlock();
-    classifier.shared_addresses.set_addresses(classifier.binder.get_addresses(),
-                                              host_.data_plane->get_address_owners());
+    if (has_slot_changes) {
+      classifier.shared_addresses.set_addresses(binder.get_addresses(),
+                                                host_.data_plane->get_address_owners());
+    }
+    std::ranges::move(binder.list_problems(), std::back_inserter(problems));
     std::ranges::move(
-        classifier.leaving_guests.follow_tables(classifier.steering, classifier.links),
+        classifier.leaving_guests.follow_tables(classifier.steering, links, bound.ifindexes),
         std::back_inserter(problems));
   } else if (classifier.is_new) {
     // After a reboot, no guest may send before its rules are known.
-    std::ranges::move(classifier.binder.bind_ports(classifier.links, {}),
-                      std::back_inserter(problems));
+    binder.bind_changed_ports(links, [](uint32_t) { return std::nullopt; });
+    std::ranges::move(binder.list_problems(), std::back_inserter(problems));
+  }
+  update_fast_path(classifier, bound.ifindexes);
+  update_record(classifier);
+  if (!classifier.record_problem.empty()) {
+    problems.push_back(classifier.record_problem);
   }
   set_problems(std::move(problems));
-  update_fast_path(classifier);
 }
 
-void AdoptedPorts::update_fast_path(Classifier& classifier) {
+void AdoptedPorts::update_fast_path(Classifier& classifier, const std::set<int>& bound_ifindexes) {
   if (!host_.data_plane || !bridge::FastPath::has_maps(classifier.steering)) {
     return;
   }
@@ -497,9 +616,10 @@ void AdoptedPorts::update_fast_path(Classifier& classifier) {
                                                config_.uplink.worker_count,
                                                config_.uses_fast_path};
   if (!classifier.fast_path || classifier.fast_path->get_fast_path().get_settings() != settings) {
-    classifier.fast_path.emplace(loop_, classifier.steering, classifier.netlink, classifier.links,
-                                 settings);
+    classifier.fast_path.emplace(loop_, classifier.steering, classifier.netlink,
+                                 classifier.links.get_index(), settings);
   }
+  classifier.fast_path->get_fast_path().invalidate_ports(bound_ifindexes);
   classifier.fast_path->get_fast_path().set_captured_vms(captured_vms_);
   classifier.fast_path->follow_tables(host_.state.get_tables());
 }
@@ -590,13 +710,72 @@ void AdoptedPorts::handle_timer() {
 }
 
 void AdoptedPorts::verify_kernel_state() {
-  const std::chrono::nanoseconds start_time = get_thread_cpu_time();
-  if (classifier_ || !failed_vms_.empty() || needs_redirect()) {
-    needs_links_ = true;
+  verification_timer_.start(kVerificationInterval);
+  if (!classifier_ && failed_vms_.empty() && !needs_redirect()) {
+    return;
+  }
+  try {
+    if (classifier_ && !is_paused_()) {
+      needs_record_ = true;
+      classifier_->binder.invalidate_failed_groups();
+      if (classifier_->fast_path) {
+        classifier_->fast_path->get_fast_path().invalidate_failed_devices();
+      }
+      // The uplinks can follow from the routes.
+      std::vector<std::string> problems = classifier_->host_problems;
+      if (!std::ranges::includes(classifier_->host_ifindexes,
+                                 list_uplinks(*classifier_, problems)) ||
+          !problems.empty()) {
+        invalidate_host_devices();
+      }
+      if (!verifier_.is_busy() && !needs_update_) {
+        verifier_.start_check(select_devices_to_verify(*classifier_));
+      }
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot verify the devices: {}", error.what());
+  }
+  update_ports();
+}
+
+std::vector<bridge::ExpectedDevice> AdoptedPorts::select_devices_to_verify(
+    Classifier& classifier) const {
+  const bridge::LinkIndex& links = classifier.links.get_index();
+  std::set<int> ifindexes = classifier.host_ifindexes;
+  for (size_t count = std::min(kVerifiedDeviceCount, links.get_links().size()); count != 0;
+       --count) {
+    classifier.last_verified_ifindex =
+        links.get_next_link(classifier.last_verified_ifindex).ifindex;
+    ifindexes.insert(classifier.last_verified_ifindex);
+  }
+  std::vector<bridge::ExpectedDevice> devices;
+  for (const int ifindex : ifindexes) {
+    const bridge::Link* link = links.find_link(ifindex);
+    if (link == nullptr) {
+      continue;
+    }
+    bridge::ExpectedDevice& expected = devices.emplace_back(bridge::ExpectedDevice{*link});
+    if (const auto device = classifier.steering.find_device(ifindex)) {
+      expected.sites = bridge::list_program_sites(device->role);
+      if (device->role == bridge::kRoleGuest) {
+        expected.static_macs = classifier.binder.list_static_macs(device->slot);
+      }
+    }
+    if (classifier.fast_path) {
+      classifier.fast_path->get_fast_path().add_expected_state(expected);
+    }
+  }
+  return devices;
+}
+
+void AdoptedPorts::on_devices_verified(const bridge::DeviceCheckResult& result) {
+  segmenter_drop_count_ = result.segmenter_drop_count.value_or(segmenter_drop_count_);
+  if (classifier_ && !result.changed_ifindexes.empty()) {
+    for (const int ifindex : result.changed_ifindexes) {
+      classifier_->links.invalidate_link(ifindex);
+    }
     update_ports();
   }
-  verification_timer_.start(std::max<protocol::Duration>(
-      kVerificationInterval, (get_thread_cpu_time() - start_time) * kVerificationIntervalFactor));
 }
 
 std::vector<std::string> AdoptedPorts::reload_classifier() {
@@ -677,9 +856,7 @@ void AdoptedPorts::add_counters(CounterMap& counters) const {
       counters[bridge::kFastPathCounterNames[index]] += frames.counts[index];
     }
   }
-  if (const bridge::Link* segmenter = find_link(classifier_->links, bridge::kSegmenterInputName)) {
-    counters["drop_segmenter"] += segmenter->transmit_drop_count;
-  }
+  counters["drop_segmenter"] += segmenter_drop_count_;
 }
 
 }  // namespace overlay::daemon

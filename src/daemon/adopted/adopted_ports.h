@@ -1,14 +1,17 @@
 // Connects the guests on this host's bridges to their relays, as they come and go, and adopts the
-// host again after a reboot. It compares the kernel's state with the expected one after every event
-// and at intervals. It does nothing on a host that is not adopted. Control thread only.
+// host again after a reboot. An event costs the work of the devices that it concerns, and a few
+// devices are verified each second. It does nothing on a host that is not adopted. Control thread
+// only.
 #pragma once
 
 #include <optional>
 
 #include "bridge/adoption_record.h"
+#include "bridge/link_cache.h"
 #include "bridge/new_port_hold.h"
 #include "bridge/port_binder.h"
 #include "bridge/socket_redirect.h"
+#include "daemon/adopted/device_verifier.h"
 #include "daemon/adopted/fast_path_monitor.h"
 #include "daemon/adopted/receive_lease.h"
 #include "daemon/adopted/shared_address_monitor.h"
@@ -28,6 +31,9 @@ class AdoptedPorts {
   /// Makes `uplink` the receiver of the VXLAN packets for overlayd. Call it for each new first
   /// uplink.
   void set_uplink(const io::Uplink& uplink);
+  /// These two tell the next update_ports() what has changed. The second is for the ports.
+  void invalidate_networks(const schema::TableUpdate& update);
+  void invalidate_all_networks();
   /// Call after the tables or the ports have changed.
   void update_ports();
   /// For overlay-adopt, which has installed the classifier or changed its owner. Returns the
@@ -60,13 +66,24 @@ class AdoptedPorts {
     bridge::PortBinder binder{
         netlink, steering, [this](int ifindex) { leaving_guests.on_guest_arrival(ifindex); },
         [this](int ifindex) { return new_port_hold && new_port_hold->has_frames(ifindex); }};
-    bridge::LinkMonitor monitor;
+    bridge::LinkCache links{netlink};
     io::Poller::Watch watch;
-    std::vector<bridge::Link> links;
+    /// The uplinks with the devices below them, the segmenter, and the device of `new_port_hold`.
+    std::set<int> host_ifindexes;
+    /// The owner for which those were last checked. Nothing makes the next update check them.
+    std::optional<bridge::SteeringOwner> checked_owner;
+    /// The binder has been told of every network with an adopted VM.
+    bool has_all_networks = false;
+    /// They save a system call that takes the RTNL lock.
+    std::map<datapath::VmKey, int> relay_ifindexes;
+    /// The verification continues behind this device.
+    int last_verified_ifindex = 0;
     /// Once the host is live, and the devices have this build's programs.
     std::optional<FastPathMonitor> fast_path;
-    /// Of the programs, the segmenter, the uplinks and the record.
+    /// Of the programs, the segmenter and the uplinks.
     std::vector<std::string> host_problems;
+    /// Empty if the adoption record is saved.
+    std::string record_problem;
     /// `overlay-adopt sync` writes sticky ones while the kernel is the owner.
     bool has_movable_entries = false;
     /// This process has installed it, so no port has an identity from an earlier one.
@@ -93,18 +110,25 @@ class AdoptedPorts {
   bool should_adopt() const;
   void restore_record(Classifier& classifier);
   void save_bridge_names(Classifier& classifier);
+  void update_record(Classifier& classifier);
   void refresh_links(Classifier& classifier);
+  void check_host_devices(Classifier& classifier);
+  void invalidate_host_devices();
+  std::set<int> list_uplinks(const Classifier& classifier,
+                             std::vector<std::string>& problems) const;
   void attach_uplinks(Classifier& classifier);
   /// Returns the problem if the frames of new ports cannot be held.
   std::optional<std::string> prepare_new_port_hold(Classifier& classifier);
   void bind_ports(Classifier& classifier, std::span<const bridge::FdbEntry> fdb_entries);
-  void update_fast_path(Classifier& classifier);
-  bridge::AdoptedNetworks collect_networks() const;
+  void update_fast_path(Classifier& classifier, const std::set<int>& bound_ifindexes);
+  std::optional<bridge::AdoptedNetwork> read_network(Classifier& classifier, uint32_t vni) const;
   void share_fast_path_maps();
   void publish_slots();
   void set_problems(std::vector<std::string> problems);
   void handle_timer();
   void verify_kernel_state();
+  std::vector<bridge::ExpectedDevice> select_devices_to_verify(Classifier& classifier) const;
+  void on_devices_verified(const bridge::DeviceCheckResult& result);
 
   const Config& config_;
   EventLoop& loop_;
@@ -117,7 +141,7 @@ class AdoptedPorts {
   /// It outlives a reload of `classifier_`.
   std::unique_ptr<Redirect> redirect_;
   bool needs_classifier_ = true;
-  bool needs_links_ = true;
+  bool needs_record_ = true;
   bool needs_update_ = false;
   /// Until the tables call the host unmanaged, they may predate that hand-back.
   bool has_seen_hand_back_ = false;
@@ -126,6 +150,8 @@ class AdoptedPorts {
   std::set<bridge::AddressKey> captured_vms_;
   ReceiveLease receive_lease_{loop_, host_};
   bridge::FastPathCounts kernel_frame_counts_{};
+  uint64_t segmenter_drop_count_ = 0;
+  DeviceVerifier verifier_{loop_, std::bind_front(&AdoptedPorts::on_devices_verified, this)};
   EventLoop::Timer timer_;
   EventLoop::Timer verification_timer_;
 };

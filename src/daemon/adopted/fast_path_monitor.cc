@@ -26,7 +26,7 @@ std::vector<wire::Ipv4Address> list_peers(const TableSet& tables, wire::Ipv4Addr
 }  // namespace
 
 FastPathMonitor::FastPathMonitor(EventLoop& loop, bridge::Steering& steering,
-                                 bridge::Netlink& netlink, const std::vector<bridge::Link>& links,
+                                 bridge::Netlink& netlink, const bridge::LinkIndex& links,
                                  const bridge::FastPath::Settings& settings)
     : links_(links),
       fast_path_(steering, netlink, settings),

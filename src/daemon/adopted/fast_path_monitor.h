@@ -12,8 +12,7 @@ class FastPathMonitor {
  public:
   /// The caller keeps `links` current. Throws std::runtime_error.
   FastPathMonitor(EventLoop& loop, bridge::Steering& steering, bridge::Netlink& netlink,
-                  const std::vector<bridge::Link>& links,
-                  const bridge::FastPath::Settings& settings);
+                  const bridge::LinkIndex& links, const bridge::FastPath::Settings& settings);
 
   bridge::FastPath& get_fast_path() { return fast_path_; }
   const bridge::FastPath& get_fast_path() const { return fast_path_; }
@@ -23,7 +22,7 @@ class FastPathMonitor {
  private:
   void poll_kernel();
 
-  const std::vector<bridge::Link>& links_;
+  const bridge::LinkIndex& links_;
   bridge::FastPath fast_path_;
   std::optional<uint64_t> revision_;
   std::vector<io::Poller::Watch> watches_;

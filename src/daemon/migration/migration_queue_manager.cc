@@ -57,11 +57,12 @@ bool is_queue_empty(const bridge::Link& link) {
 }  // namespace
 
 std::vector<std::string> MigrationQueueManager::follow_tables(bridge::Steering& steering,
-                                                              std::span<const bridge::Link> links) {
+                                                              const bridge::LinkIndex& index,
+                                                              std::set<int> changed_ifindexes) {
+  const std::span<const bridge::Link> links = index.get_links();
   const wire::Ipv4Address address = host_.state.get_address();
   const auto& vms = host_.state.get_tables().get_vms();
   const auto& ports = host_.data_plane->get_ports().get_entries();
-  const std::map<int, bridge::SteeringDevice> devices = steering.list_devices();
   std::map<int, Guest> previous_guests = std::exchange(guests_, {});
   const bool is_timer_running = !previous_guests.empty();
   restore_saved_shapers();
@@ -69,17 +70,21 @@ std::vector<std::string> MigrationQueueManager::follow_tables(bridge::Steering& 
   std::set<int> moving_ifindexes;
   std::set<datapath::VmKey> leaving_vms;
   int change_count = 0;
-  firewall_ports_.clear();
-  for (const bridge::Link& port_link : links) {
-    const auto device = devices.find(port_link.ifindex);
-    if (device == devices.end() || device->second.role != bridge::kRoleGuest) {
+  changed_ifindexes.merge(std::exchange(unsettled_ports_, {}));
+  for (const int ifindex : changed_ifindexes) {
+    firewall_ports_.erase(ifindex);
+  }
+  for (const int ifindex : changed_ifindexes) {
+    const std::optional<bridge::SteeringDevice> device = steering.find_device(ifindex);
+    if (!device || device->role != bridge::kRoleGuest || index.find_link(ifindex) == nullptr) {
       continue;
     }
+    const bridge::Link& port_link = *index.find_link(ifindex);
     const std::vector<const bridge::Link*> taps = list_guest_taps(links, port_link);
     if (taps.empty()) {
       continue;
     }
-    const datapath::VmKey key = {device->second.vni, steering.get_slots()[device->second.slot].mac};
+    const datapath::VmKey key = {device->vni, steering.get_slots()[device->slot].mac};
     const auto own_tap =
         std::ranges::find(taps, bridge::get_port_address(key.mac), &bridge::Link::mac);
     const bridge::Link& link = own_tap != taps.end() ? **own_tap : *taps.front();
@@ -92,6 +97,12 @@ std::vector<std::string> MigrationQueueManager::follow_tables(bridge::Steering& 
         is_moving &&
         (vm->second.previous_host_address() == address ||
          (vm->second.host_address() == address && vm->second.next_host_address() != 0));
+    const bool has_short_queue = is_identified && &link == &port_link &&
+                                 link.queue_length < kMinQueuePackets &&
+                                 steering.get_owner() == bridge::kOwnerDaemon;
+    if (is_moving || has_short_queue) {
+      unsettled_ports_.insert(ifindex);
+    }
     if (taps.size() > 1 && own_tap == taps.end()) {
       if (is_leaving) {
         problems.push_back(fmt::format(
@@ -108,8 +119,7 @@ std::vector<std::string> MigrationQueueManager::follow_tables(bridge::Steering& 
       if (is_moving) {
         moving_ifindexes.insert({link.ifindex, port_link.ifindex});
         raise_queue(steering, link, is_leaving ? kQueuePackets : kArrivalQueuePackets);
-      } else if (is_identified && &link == &port_link && link.queue_length < kMinQueuePackets &&
-                 steering.get_owner() == bridge::kOwnerDaemon && change_count < kMaxChangeCount &&
+      } else if (has_short_queue && change_count < kMaxChangeCount &&
                  netlink_.get_shaper_backlog(link.ifindex).value_or(0) == 0) {
         ++change_count;
         set_queue_length(steering, link.ifindex, kMinQueuePackets);
@@ -125,7 +135,7 @@ std::vector<std::string> MigrationQueueManager::follow_tables(bridge::Steering& 
         read_shapers(link, links, guest);
       }
       guest.has_left =
-          bridge::load_shared(steering.get_slots()[device->second.slot].location) != bridge::kLocal;
+          bridge::load_shared(steering.get_slots()[device->slot].location) != bridge::kLocal;
       port->second.port->set_guest_queues(guest.queues);
       leaving_vms.insert(key);
       if (!guest.error.empty()) {
@@ -140,7 +150,7 @@ std::vector<std::string> MigrationQueueManager::follow_tables(bridge::Steering& 
     }
   }
   std::erase_if(raised_queues_,
-                [&](const auto& entry) { return find_link(links, entry.first) == nullptr; });
+                [&](const auto& entry) { return index.find_link(entry.first) == nullptr; });
   end_arrivals(moving_ifindexes);
   restore_oldest_queue(steering, links);
   if (raised_queues_.empty()) {

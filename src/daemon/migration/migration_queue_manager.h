@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "bridge/link_index.h"
 #include "bridge/port_queues.h"
 #include "bridge/steering.h"
 #include "daemon/event_loop.h"
@@ -25,10 +26,10 @@ class MigrationQueueManager {
         timer_(loop, [this] { release_exited_guests(); }),
         shaper_timer_(loop, [this] { check_shapers(/*is_poll=*/true); }) {}
 
-  /// Call once the ports are bound. Returns one sentence for each guest whose migration would lose
-  /// frames.
-  std::vector<std::string> follow_tables(bridge::Steering& steering,
-                                         std::span<const bridge::Link> links);
+  /// Call once the devices with `changed_ifindexes` are bound, and at intervals. Returns one
+  /// sentence for each guest whose migration would lose frames.
+  std::vector<std::string> follow_tables(bridge::Steering& steering, const bridge::LinkIndex& index,
+                                         std::set<int> changed_ifindexes);
   /// Lifts the rate of the port's shaper, whose queue would not take the frames of the downtime.
   void on_guest_arrival(int port_ifindex);
 
@@ -85,6 +86,8 @@ class MigrationQueueManager {
   std::map<int, std::weak_ptr<io::ShaperOverride>> shaper_overrides_;
   /// The ifindex of the port, by that of each TAP device behind a firewall bridge.
   std::map<int, int> firewall_ports_;
+  /// The ports that the next call looks at even if they have not changed.
+  std::set<int> unsettled_ports_;
   /// By the ifindex of the TAP device.
   std::map<int, Arrival> arrivals_;
   std::map<int, Guest> guests_;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/rtnetlink.h>
+#include <net/if.h>
 #include <netinet/in.h>
 #include <spdlog/spdlog.h>
 
@@ -98,7 +99,7 @@ KernelSettings::KernelSettings(wire::Ipv4Address address) : address_(address) {
 }
 
 const std::string& KernelSettings::refresh_settings() {
-  if (monitor_ && discard_notifications(monitor_.get())) {
+  if (monitor_ && read_host_notifications(monitor_.get(), ifindexes_)) {
     apply_settings();
   }
   return error_;
@@ -107,6 +108,10 @@ const std::string& KernelSettings::refresh_settings() {
 void KernelSettings::apply_settings() {
   try {
     const SendingInterfaces interfaces = find_sending_interfaces(address_);
+    ifindexes_.clear();
+    for (const std::string& name : interfaces.names) {
+      ifindexes_.insert(static_cast<int>(::if_nametoindex(name.c_str())));
+    }
     if (!interfaces.has_address) {
       error_ = "no interface has the host's address " + common::format_ipv4(address_);
       return;

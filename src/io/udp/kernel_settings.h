@@ -7,6 +7,7 @@
 // - Recent kernels move a socket to the transmit queue of its current CPU once a second.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "common/file_descriptor.h"
@@ -30,6 +31,8 @@ class KernelSettings {
   wire::Ipv4Address address_;
   /// Receives the kernel's notifications about IPv4 addresses and links.
   common::FileDescriptor monitor_;
+  /// Of the sending interfaces.
+  std::set<int> ifindexes_;
   std::string error_;
 };
 
