@@ -78,6 +78,16 @@ bool SocketRedirect::has_arguments(const Steering& steering, int socket) const {
   return state_map_id_ == get_state_map_id(steering) && socket_cookie_ == get_socket_cookie(socket);
 }
 
+uint64_t SocketRedirect::get_id() const { return get_socket_cookie(raw_socket_.get()); }
+
+std::vector<common::FileDescriptor> SocketRedirect::duplicate_descriptors() const {
+  std::vector<common::FileDescriptor> descriptors;
+  for (const common::FileDescriptor* descriptor : {&socket_map_, &lookup_link_, &raw_socket_}) {
+    descriptors.push_back(common::duplicate_descriptor(descriptor->get()));
+  }
+  return descriptors;
+}
+
 void SocketRedirect::discard_notifications() const {
   while (recv(raw_socket_.get(), nullptr, 0, 0) >= 0) {
   }

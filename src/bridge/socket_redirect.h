@@ -17,6 +17,11 @@ class SocketRedirect {
   /// True if the constructor would have the same effect with these arguments.
   bool has_arguments(const Steering& steering, int socket) const;
 
+  /// Unique among the objects of one boot, and never 0.
+  uint64_t get_id() const;
+  /// The redirect works for as long as these are open.
+  std::vector<common::FileDescriptor> duplicate_descriptors() const;
+
   /// Readable once list_unclassified_devices() has a new result.
   int get_descriptor() const { return raw_socket_.get(); }
   void discard_notifications() const;

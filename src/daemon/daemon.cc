@@ -130,6 +130,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
     // The old process's redirect ends with that process.
     adopted_ports_.set_uplink(host_.data_plane->get_workers().front()->get_uplink());
     complete_handover(host_);
+    update_kept_sockets();
     trim_timer_.start(kTrimDelay);
     return;
   }
@@ -316,10 +317,15 @@ void Daemon::begin_start_check() {
   const TableSet& tables = host_.state.get_tables();
   const wire::FormatSet leaving_formats =
       gate_timer_.is_pending() ? gate_.get_leaving_formats(config_.uplink.formats) : 0;
-  // The list includes this host.
-  const bool needs_witnesses =
-      !may_trust_tables() && (table_source_ == TableSource::kEarlierBoot ||
-                              tables.get_witness_list().witnesses_size() > 1);
+  kept_sockets_.fetch_sockets(config_.uplink);
+  if (leaving_formats != 0 || table_source_ == TableSource::kEarlierBoot) {
+    kept_sockets_.close_sockets();
+  }
+  // The list includes this host. A start check would discard the frames in kept sockets, and after
+  // a crash it only shortens the wait for a controller.
+  const bool needs_witnesses = !may_trust_tables() && !kept_sockets_.has_uplinks() &&
+                               (table_source_ == TableSource::kEarlierBoot ||
+                                tables.get_witness_list().witnesses_size() > 1);
   if (start_check_ || (leaving_formats == 0 && !needs_witnesses)) {
     return;
   }
@@ -392,7 +398,7 @@ void Daemon::become_live_if_allowed() {
   }
   host_.data_plane = std::make_unique<DataPlane>(
       get_dependencies(), host_.record,
-      start_check_ ? start_check_->release_uplinks() : io::create_uplinks(config_.uplink));
+      start_check_ ? start_check_->release_uplinks() : kept_sockets_.open_uplinks(config_.uplink));
   start_check_.reset();
   adopted_ports_.set_uplink(host_.data_plane->get_workers().front()->get_uplink());
   const schema::TableUpdate snapshot = state.get_tables().make_snapshot();
@@ -400,6 +406,10 @@ void Daemon::become_live_if_allowed() {
     host_.data_plane->get_ports().remove_abandoned_devices(state.get_tables());
   }
   host_.data_plane->apply_changes({.tables = &snapshot}, state.get_tables());
+  // A new classifier drops the frames for a port until that is bound.
+  if (adopted_ports_.has_new_classifier()) {
+    adopted_ports_.update_ports();
+  }
   host_.data_plane->start_forwarding([&](Worker& worker) {
     start_witness_watch(worker);
     worker.get_engine().restore_assignment(assignment);
@@ -409,6 +419,7 @@ void Daemon::become_live_if_allowed() {
     worker.get_engine().replay_crash_log();
   });
   adopted_ports_.update_ports();
+  update_kept_sockets();
   // Restored tables may be in only one of the two files, and a crash must not look like a reboot.
   if (table_source_ != TableSource::kController) {
     host_.state.mark_unsaved();
@@ -416,6 +427,14 @@ void Daemon::become_live_if_allowed() {
   }
   on_ready_();
   on_live();
+}
+
+void Daemon::update_kept_sockets() {
+  if (adopted_ports_.has_classifier()) {
+    kept_sockets_.store_sockets(*host_.data_plane, adopted_ports_.get_redirect());
+  } else {
+    kept_sockets_.remove_sockets();
+  }
 }
 
 void Daemon::on_live() {
@@ -548,7 +567,7 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
     spdlog::info("the fleet's VXLAN port is {}", port);
     wire::set_vxlan_port(port);
     // The uplinks have the previous port. The controller changes it only while no host forwards.
-    if (host_.data_plane || start_check_) {
+    if (host_.data_plane || start_check_ || kept_sockets_.has_uplinks()) {
       throw RestartRequest();
     }
   }
@@ -706,6 +725,7 @@ void Daemon::run_periodic_work() {
   }
   if (!handover_.is_active()) {
     host_.record->compact_log();
+    update_kept_sockets();
     send_status();
   }
   if (!handover_.is_active() && host_.data_plane->check_devices(link_watch_.get_links())) {
@@ -775,6 +795,7 @@ void Daemon::handle_admin_request(const admin::Request& request,
       for (const std::string& problem : adopted_ports_.reload_classifier()) {
         response.add_problems(replace_invalid_utf8(problem));
       }
+      update_kept_sockets();
       break;
     case admin::Request::kCapture:
       *response.mutable_captured_frames() =

@@ -49,6 +49,7 @@ class Daemon {
   void begin_start_check();
   void on_start_check_polled();
   void become_live_if_allowed();
+  void update_kept_sockets();
   void on_live();
   void start_witness_watch(Worker& worker);
   void on_witness_objection(const protocol::WitnessCheck::RevisionConflict& objection);
@@ -94,6 +95,7 @@ class Daemon {
   WorkerNotifications notifications_;
   std::unique_ptr<MetricsServer> metrics_server_;
   DescriptorStoreClient keeper_{config_.runtime_directory};
+  KeptSockets kept_sockets_{keeper_};
   LinkWatch link_watch_{loop_, io::tap::PersistentIsolation(/*has_owned_copy=*/false),
                         [this] { follow_devices(); }, [this] { keeper_.request_isolation(); }};
   /// A duplicate of the runtime directory's lock. With `state_file_` it outlives `host_`, so that

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "bridge/device_identity.h"
 #include "daemon/local_vms.h"
 #include "daemon/record_entries.h"
 #include "io/vhost/port.h"
@@ -78,6 +77,7 @@ bool PortTable::is_local(const schema::Vm& vm) const {
 
 void PortTable::fetch_kept_devices() {
   checkpoints_.fetch_sessions();
+  relays_.fetch_relays();
   tap_devices_.fetch_descriptors();
 }
 
@@ -99,6 +99,8 @@ std::string PortTable::check_ports(const io::LinkTable& links) {
       tap_devices_.follow_device(get_tap_owner(entry.vm, entry.network_name), *entry.port);
     } else if (entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
       checkpoints_.update_checkpoint(entry.vm, entry.network_name, *entry.port);
+    } else {
+      relays_.store_relay(entry.vm, entry.network_name, *entry.port);
     }
   }
   return error;
@@ -139,6 +141,8 @@ void PortTable::remove_port(datapath::VmKey vm) {
   } else {
     if (entry.vm.port_type() == schema::PORT_TYPE_TAP) {
       tap_devices_.forget_device(get_tap_owner(entry.vm, entry.network_name));
+    } else {
+      relays_.remove_relay(vm);
     }
     entry.port->remove_endpoint();
   }
@@ -196,6 +200,7 @@ std::vector<datapath::VmKey> PortTable::create_missing_ports(const TableSet& tab
   error_ = error;
   sockets_.update_directory();
   checkpoints_.close_fetched_sessions();
+  relays_.close_fetched_relays();
   tap_devices_.finish_round(!error.empty());
   may_lack_ports_ = !error.empty();
   return created_ports;
@@ -243,10 +248,8 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm,
     case schema::PORT_TYPE_TAP:
       return tap_devices_.open_port(get_tap_owner(vm, network_name),
                                     find_recorded_worker(vm).has_value());
-    case schema::PORT_TYPE_ADOPTED: {
-      const std::string name = bridge::get_relay_name(vm.vni(), vm.mac());
-      return attach_bridge(vm, io::create_tap_port(name, io::tap::open_relay(name)));
-    }
+    case schema::PORT_TYPE_ADOPTED:
+      return attach_bridge(vm, relays_.open_relay(vm, network_name));
     default:
       throw std::runtime_error(fmt::format("unknown port type {}", int{vm.port_type()}));
   }

@@ -6,6 +6,7 @@
 
 #include "bridge/guest_directory.h"
 #include "daemon/config.h"
+#include "daemon/handover/kept_queues.h"
 #include "daemon/handover/session_checkpoints.h"
 #include "daemon/membership/table_set.h"
 #include "daemon/port_sockets.h"
@@ -82,6 +83,7 @@ class PortTable {
   PortSockets sockets_;
   DescriptorStoreClient keeper_;
   SessionCheckpoints checkpoints_{keeper_};
+  KeptRelays relays_{keeper_};
   TapDevices tap_devices_;
   std::map<datapath::VmKey, Entry> entries_;
   std::string error_;

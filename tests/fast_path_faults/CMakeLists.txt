@@ -13,6 +13,7 @@ add_fault_test(rules 600 ARGUMENTS -k "rules_and_removals and bypass-wire-switch
 add_fault_test(sources 600 ARGUMENTS -k "forged_source and bypass-wire-switched")
 add_fault_test(gro 600 ARGUMENTS -k "gro_keeps and bypass-wire")
 add_fault_test(restart 600 ARGUMENTS -k "punt_during and bypass-wire-managed-sender")
+add_fault_test(slow_path_restart 600 ARGUMENTS -k "keeps_the_slow_path and bypass-wire-3-legacy")
 
 foreach(variant bypass-wire bypass-offload bridged-wire bridged-offload)
   add_fault_test(${variant} 3600 CONFIGURATIONS Extended

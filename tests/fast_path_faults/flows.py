@@ -142,6 +142,14 @@ class Flows:
     def stop_sending(self):
         self._state[PHASE] = RECEIVING
 
+    def resume_sending(self):
+        self._state[PHASE] = SENDING
+
+    def wait_until_settled(self):
+        """Call after stop_sending(). Waits until each datagram has arrived or got a signal."""
+        self._state[UNSETTLED] = -1
+        wait_until(lambda: self._state[UNSETTLED] == 0, f"{self._record.name} has settled", 10)
+
     def finish_flows(self, timeout_s=4):
         """Waits up to `timeout_s` for the datagrams that have neither arrived nor got a signal."""
         self.stop_sending()
@@ -247,6 +255,18 @@ class Flows:
                 self._record.signals[number] = mtu
             else:
                 self._record.foreign_count += 1
+
+
+@contextlib.contextmanager
+def pause_flows(all_flows):
+    """No datagram is in flight within the block."""
+    for flows in all_flows:
+        flows.stop_sending()
+    for flows in all_flows:
+        flows.wait_until_settled()
+    yield
+    for flows in all_flows:
+        flows.resume_sending()
 
 
 class Sniffer:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from flows import MIXED_SIZES
+from flows import MIXED_SIZES, pause_flows
 from harness import LinuxGuest, TcpStream, run_command, wait_until
 from harness.guest import parse_mac
 from trial import WireUnderlay, create_twin, set_receive_cpu, set_static_neighbors
@@ -421,6 +421,32 @@ def test_receiver_restart_keeps_punted_frames(trial):
     flows.wait_for_sent(16)
     second.host.start_daemon()
     flows.wait_for_progress()
+    trial.check_traffic()
+
+
+@pytest.mark.parametrize("peer", ["legacy", "switched", "unmanaged"])
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_restart_keeps_the_slow_path(trial, peer, worker_count):
+    first, second = (LinuxGuest(host) for host in trial.create_hosts(2))
+    trial.fleet.apply_inventory()
+    host = first.host
+    host.write_config(f"workers = {worker_count}")
+    trial.adopt_fleet(*(["legacy", host] if peer == "unmanaged" else [peer]))
+    set_static_neighbors(first, second)
+    # Fragments block their routes and flow groups, and broadcasts have none.
+    trial.start_traffic(first, second, has_tcp=False, rate=1000, sizes=MIXED_SIZES * 10 + (3000,))
+    trial.start_traffic(first, second, has_tcp=False, rate=200, port=6000, flow_count=2,
+                        addresses=("10.100.0.255", "ff02::1"))
+    for signal_number in (signal.SIGKILL, signal.SIGTERM):
+        trial.wait_for_fast_path(host, min_share=0.3)
+        trial.log_step(signal_number.name)
+        # A crash takes the frames that the process has read, so it must have none.
+        with pause_flows(trial.flows):
+            host.stop_daemon(signal_number)
+        trial.flows[0].wait_for_sent(500)
+        trial.log_step("start")
+        host.start_daemon()
+        trial.wait_for_progress()
     trial.check_traffic()
 
 

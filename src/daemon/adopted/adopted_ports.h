@@ -40,6 +40,14 @@ class AdoptedPorts {
   /// devices that carry no traffic, and throws if there is no usable classifier.
   std::vector<std::string> reload_classifier();
 
+  bool has_classifier() const { return classifier_ != nullptr; }
+  /// True if this process has installed it.
+  bool has_new_classifier() const { return classifier_ && classifier_->is_new; }
+  /// Null without a classifier, and in a build without VXLAN.
+  const bridge::SocketRedirect* get_redirect() const {
+    return redirect_ ? &redirect_->sockets : nullptr;
+  }
+
   /// Empty if all is well.
   std::string get_error() const;
   /// The names of the adopted VMs of a managed host whose traffic no classifier gives to overlayd.

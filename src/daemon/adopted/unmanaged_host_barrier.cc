@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "daemon/handover/keeper_client.h"
 #include "daemon/leases/start_barrier.h"
 #include "daemon/membership/start_check_runner.h"
 #include "daemon/membership/state_file.h"
@@ -51,6 +52,10 @@ void pass_unmanaged_host_barrier(const std::filesystem::path& runtime_directory,
                                  const std::optional<Config>& config,
                                  const wire::CodecTable& codecs) {
   const common::FileDescriptor lock = lock_runtime_directory(runtime_directory);
+  if (find_keeper_pid(runtime_directory) != 0) {
+    // This closes the sockets that it has on the tunnel ports.
+    DescriptorStoreClient(runtime_directory).fetch_devices(kFetchSocketsRequest);
+  }
   const auto record = std::make_shared<RecordFile>(runtime_directory);
   record->take_ownership();
   StartBarrier gate(*record);

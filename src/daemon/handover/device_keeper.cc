@@ -20,7 +20,7 @@
 namespace overlay::daemon {
 namespace {
 
-/// How long local TAP devices and sessions wait for the next overlayd.
+/// How long local TAP devices, sockets, relays and sessions wait for the next overlayd.
 constexpr protocol::Duration kRestartTimeout = std::chrono::seconds(6);
 constexpr protocol::Duration kCheckInterval = std::chrono::seconds(1);
 
@@ -67,7 +67,8 @@ class DeviceKeeper {
 
  private:
   struct LocalDevice {
-    /// The device and the write end of its pipe.
+    std::string state;
+    /// Those of the device, and the write end of its pipe.
     std::vector<common::FileDescriptor> descriptors;
     /// The last time at which the process that stored it was running.
     protocol::Time owner_time;
@@ -119,6 +120,18 @@ class DeviceKeeper {
       // Release 0.4.0 does not fetch them, and QEMU must be able to reconnect to it.
       std::erase_if(sessions_, [](const auto& entry) { return !entry.second.has_owner(); });
       send_tap_devices(connection);
+    } else if (name == kFetchSocketsRequest || name == kFetchRelaysRequest) {
+      // Only the holder of the runtime directory's lock asks, so their owner has ended or is about
+      // to close its last descriptors.
+      std::erase_if(local_devices_, [&, prefix = request.name == kFetchSocketsRequest
+                                                     ? kSocketPrefix
+                                                     : kRelayPrefix](const auto& entry) {
+        return entry.first.starts_with(prefix) && send_local_device(connection, entry);
+      });
+    } else if (name == kStartRequest) {
+      std::erase_if(local_devices_, [](const auto& entry) {
+        return !entry.first.starts_with(kLocalDevicePrefix) && !entry.second.has_owner();
+      });
     } else {
       moved_devices_.erase(name);
       local_devices_.erase(name);
@@ -134,8 +147,10 @@ class DeviceKeeper {
       sessions_.try_emplace(name, loop_, std::move(device), [this] {
         std::erase_if(sessions_, [](const auto& entry) { return entry.second.is_obsolete(); });
       });
-    } else if (name.starts_with(kLocalDevicePrefix)) {
-      local_devices_[name] = {std::move(device.descriptors), get_monotonic_time()};
+    } else if (name.starts_with(kLocalDevicePrefix) || name.starts_with(kSocketPrefix) ||
+               name.starts_with(kRelayPrefix)) {
+      local_devices_[name] = {std::move(device.state), std::move(device.descriptors),
+                              get_monotonic_time()};
     } else {
       moved_devices_[name] = std::move(device.descriptors);
     }
@@ -162,10 +177,16 @@ class DeviceKeeper {
       }
     }
     std::erase_if(local_devices_, [&](const auto& entry) {
-      const auto& [name, device] = entry;
-      return !device.has_owner() &&
-             send_keeper_message(connection, name, {}, std::span(device.descriptors).first(1));
+      return entry.first.starts_with(kLocalDevicePrefix) && !entry.second.has_owner() &&
+             send_local_device(connection, entry);
     });
+  }
+
+  static bool send_local_device(int connection,
+                                const std::pair<const std::string, LocalDevice>& entry) {
+    const auto& [name, device] = entry;
+    return send_keeper_message(connection, name, device.state,
+                               std::span(device.descriptors).first(device.descriptors.size() - 1));
   }
 
   bool is_empty() const {

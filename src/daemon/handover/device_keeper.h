@@ -4,6 +4,7 @@
 //   again, and systemd's descriptor store is emptied when the service stops.
 // - The descriptors of local TAP devices, for 6 s after overlayd has ended. Linux discards a
 //   device's frames while it has no descriptor.
+// - An adopted host's tunnel sockets and relays (kept_queues.h), for the same time.
 // - QEMU's vhost-user sessions (io/vhost/port.h), for the same time. It answers their requests
 //   meanwhile, because QEMU blocks on each, and aborts if one of a migration fails.
 // - nftables tables that close guests' bridges, and that `nft flush ruleset` leaves.

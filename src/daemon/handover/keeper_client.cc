@@ -17,9 +17,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::string_view kStartRequest = "+";
 constexpr std::chrono::milliseconds kReplyCheckInterval = 100ms;
 constexpr int kMaxReplyCheckCount = 20;
+/// No uplink can bind its ports until a keeper that waits for the RTNL lock has answered.
+constexpr int kMaxSocketReplyCheckCount = 600;
 /// How many checks in a row must find the keeper silent: those of a request, and of a heartbeat.
 constexpr int kSilentReplyCheckCount = 10;
 constexpr int kSilentHeartbeatCheckCount = 2;
@@ -116,9 +117,9 @@ void DescriptorStoreClient::start_and_send(const KeeperMessage& request,
   }
 }
 
-bool DescriptorStoreClient::wait_for_reply(int connection) const {
+bool DescriptorStoreClient::wait_for_reply(int connection, int max_check_count) const {
   int silent_check_count = 0;
-  for (int count = 0; count < kMaxReplyCheckCount; ++count) {
+  for (int count = 0; count < max_check_count; ++count) {
     if (wait_until_readable(connection,
                             count == 0 ? kReplyCheckInterval / 10 : kReplyCheckInterval)) {
       return true;
@@ -158,16 +159,25 @@ void DescriptorStoreClient::remove_device(const std::string& name) {
 void DescriptorStoreClient::close_device(const std::string& name) {
   guard_pipes_.erase(name);
   if (const common::FileDescriptor connection = send_request(name)) {
-    wait_for_reply(connection.get());
+    wait_for_reply(connection.get(), kMaxReplyCheckCount);
   }
 }
 
-void DescriptorStoreClient::announce_start() const { send_request(kStartRequest); }
+void DescriptorStoreClient::announce_start() const {
+  // The keeper of release 0.4.0 does not register.
+  if (find_keeper_pid(runtime_directory_) == 0) {
+    send_request(kStartRequest);
+  }
+}
 
 NamedDevices DescriptorStoreClient::fetch_devices(std::string_view request) const {
   NamedDevices devices;
   const common::FileDescriptor connection = send_request(request);
-  while (connection && wait_for_reply(connection.get())) {
+  const int max_check_count =
+      request == kFetchSocketsRequest && find_keeper_pid(runtime_directory_) != 0
+          ? kMaxSocketReplyCheckCount
+          : kMaxReplyCheckCount;
+  while (connection && wait_for_reply(connection.get(), max_check_count)) {
     KeeperMessage message = receive_keeper_message(connection.get());
     if (message.name.empty()) {
       break;

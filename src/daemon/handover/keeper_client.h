@@ -22,7 +22,7 @@ class DescriptorStoreClient {
   void remove_device(const std::string& name);
   /// Returns once the keeper has closed the descriptors, or after a timeout.
   void close_device(const std::string& name);
-  /// `request` is kFetchSessionsRequest or kFetchDevicesRequest. The keeper retains its copies of
+  /// `request` is a fetch request of keeper_protocol.h. The keeper retains its copies of
   /// moved TAP devices. It hands over the rest of what a process that has ended had stored.
   NamedDevices fetch_devices(std::string_view request) const;
   /// Call it before locking the runtime directory. Otherwise the keeper of release 0.4.0 closes
@@ -50,7 +50,7 @@ class DescriptorStoreClient {
   /// Starts the keeper if necessary. `consequence` is for the warning after a failure.
   void start_and_send(const KeeperMessage& request, std::string_view consequence);
   /// False after a timeout. A keeper that is silent meanwhile is killed.
-  bool wait_for_reply(int connection) const;
+  bool wait_for_reply(int connection, int max_check_count) const;
 
   std::filesystem::path runtime_directory_;
   /// The read ends of the stored devices' pipes.

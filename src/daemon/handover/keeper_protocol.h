@@ -7,9 +7,11 @@
 //   NAME                close them
 //   "!"                 answer, to show that the keeper runs
 //   "*"                 hand over the vhost-user sessions of a process that has ended
+//   "#", "%"            hand over the sockets, or the relays, of kept_queues.h
 //   "?"                 get all TAP devices, and close those sessions
+//   "+"                 a process of release 0.4.0 is starting: close those sockets and relays
 //
-// The keeper of release 0.4.0 knows neither "!" nor "*", and closes the connection.
+// The keeper of release 0.4.0 knows only "?" and "+", and closes the connection after the others.
 #pragma once
 
 #include <filesystem>
@@ -22,7 +24,12 @@ namespace overlay::daemon {
 inline constexpr std::string_view kKeeperSocketName = "devices.sock";
 inline constexpr std::string_view kHeartbeatRequest = "!";
 inline constexpr std::string_view kFetchSessionsRequest = "*";
+inline constexpr std::string_view kFetchSocketsRequest = "#";
+inline constexpr std::string_view kFetchRelaysRequest = "%";
 inline constexpr std::string_view kFetchDevicesRequest = "?";
+inline constexpr std::string_view kStartRequest = "+";
+inline constexpr std::string_view kSocketPrefix = "socket-";
+inline constexpr std::string_view kRelayPrefix = "relay-";
 /// Starts the NAME of a TAP device in overlayd's network namespace.
 inline constexpr std::string_view kLocalDevicePrefix = "local-";
 /// Starts the NAME of an io::vhost::Checkpoint. Its event follows the session's descriptors.
