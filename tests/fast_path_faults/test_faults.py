@@ -435,8 +435,9 @@ def test_restart_keeps_the_slow_path(trial, peer, worker_count):
     set_static_neighbors(first, second)
     # Fragments block their routes and flow groups, and broadcasts have none.
     trial.start_traffic(first, second, has_tcp=False, rate=1000, sizes=MIXED_SIZES * 10 + (3000,))
-    trial.start_traffic(first, second, has_tcp=False, rate=200, port=6000, flow_count=2,
-                        addresses=("10.100.0.255", "ff02::1"))
+    for sender, receiver, port in ((first, second, 6000), (second, first, 6100)):
+        trial.start_flows(sender, receiver, rate=200, port=port, flow_count=2,
+                          addresses=("10.100.0.255", "ff02::1"))
     for signal_number in (signal.SIGKILL, signal.SIGTERM):
         trial.wait_for_fast_path(host, min_share=0.3)
         trial.log_step(signal_number.name)

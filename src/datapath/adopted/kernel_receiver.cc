@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr protocol::Duration kPeriodDuration = 50ms;
 /// A sender asks for a path's report much sooner after its frame.
 constexpr protocol::Duration kMaxRecordAge = 2s;
+/// The device keeper holds a socket's packets for less than this.
+constexpr protocol::Duration kMaxRestartDuration = 10s;
 constexpr protocol::Duration kTrafficReportInterval = 10ms;
 
 static_assert(protocol::kPathCount <= 32 &&
@@ -43,6 +45,7 @@ void KernelReceiver::set_maps(std::shared_ptr<ReceiveMaps> maps) {
     return pipeline_.repair_receiver.has_open_gaps();
   });
   period_started_at_ = traffic_reported_at_ = context.now;
+  read_at_ = context.now - kMaxRestartDuration;
   is_draining_ = false;
   if (context.config.worker_index == 0) {
     publisher_ =
@@ -82,6 +85,12 @@ void KernelReceiver::collect_counters() {
 }
 
 void KernelReceiver::track_punts(std::span<const InboundPacket> packets) {
+  if (const protocol::Time now = pipeline_.context.now; !packets.empty()) {
+    if (now - read_at_ > kMaxRecordAge / 2) {
+      last_gap_ = {read_at_, now};
+    }
+    read_at_ = now;
+  }
   if (punts_->begin_batch(packets) && maps_->is_idle.load() && maps_->is_idle.exchange(false)) {
     observer_.wake_worker(0);
   }
@@ -211,12 +220,14 @@ OffloadedDeliveries KernelReceiver::read_deliveries(wire::Ipv4Address peer, uint
     return {};
   }
   const bool is_consistent = deliveries->first_version == deliveries->second_version;
-  // A later packet can miss the classifier, as behind IPsec.
-  const bool is_recent = pipeline_.context.now - to_time(deliveries->last_time_ns) < kMaxRecordAge;
+  // A later packet can miss the classifier, as behind IPsec. But after a pause or a restart, the
+  // worker's packets can be as old as the start of that gap.
+  const protocol::Time now = pipeline_.context.now;
+  const protocol::Time arrival_time = now - last_gap_.end < kMaxRecordAge ? last_gap_.start : now;
+  const bool is_recent = to_time(deliveries->last_time_ns) + kMaxRecordAge > arrival_time;
   return {.frame_count = deliveries->frame_count,
           .packet_count = deliveries->packet_count,
-          .last_delivered_at =
-              is_consistent ? to_time(deliveries->last_time_ns) : pipeline_.context.now,
+          .last_delivered_at = is_consistent ? to_time(deliveries->last_time_ns) : now,
           .last_frame_size = is_consistent ? deliveries->last_frame_size : 0,
           .last_segment_count = deliveries->last_segment_count,
           .last_headers = deliveries->last_headers,

@@ -80,6 +80,13 @@ class KernelReceiver final : private ReceiveOffload {
   std::unique_ptr<ReceivePublisher> publisher_;
   protocol::Time period_started_at_ = protocol::kDistantPast;
   bool is_draining_ = false;
+  /// When the worker last read a packet.
+  protocol::Time read_at_;
+  /// The last interval of over a second in which it read none.
+  struct {
+    protocol::Time start;
+    protocol::Time end;
+  } last_gap_;
   protocol::Time traffic_reported_at_ = protocol::kDistantPast;
 };
 
