@@ -127,8 +127,11 @@ class Adoption {
         check_problems(list_delivery_problems(view_, daemon, options_.list_echo_hosts));
       }
       if (!is_adopted) {
+        mark_silent_ports(netlink_, view_, links_, networks_);
         wait_for_ports(daemon);
-        give_traffic_to_daemon(daemon.channel, make_change_options());
+        // The kernel serves a port that has appeared meanwhile, and overlayd would block it.
+        give_traffic_to_daemon(daemon.channel, make_change_options(),
+                               [&] { wait_for_ports(daemon); });
       }
     } catch (const std::runtime_error&) {
       if (!saved_record && !(steering_ && steering_->get_owner() == bridge::kOwnerDaemon)) {

@@ -96,6 +96,7 @@ schema::Hello Agent::make_hello() {
     hello.add_networks()->set_vni(vni);
   }
   hello.set_can_resume(true);
+  tables_.add_held_ports(hello);
   for (const auto& [vni, network] : tables_.get_networks()) {
     if (!network.name().empty()) {
       schema::Network& entry = *hello.add_networks();
@@ -205,7 +206,8 @@ std::optional<SyncResult> Agent::apply_tables() {
       tables.add_networks()->set_vni(vni);
     }
   }
-  const HostView view = build_host_view(tables, host_name_);
+  HostView view = build_host_view(tables, host_name_);
+  removed_addresses_.update_view(view);
   watched_macs_.clear();
   for (const auto& [vni, network] : view.networks_by_vni) {
     watched_macs_.insert(network.arriving_macs.begin(), network.arriving_macs.end());
@@ -214,7 +216,11 @@ std::optional<SyncResult> Agent::apply_tables() {
     }
     watched_macs_.insert(network.awaiting_macs.begin(), network.awaiting_macs.end());
   }
-  std::optional<SyncResult> result = sync_.apply_view(view);
+  // After a reboot, the guests would send past overlayd until it has adopted the host again.
+  const bool awaits_daemon =
+      view.is_managed && mode_ == schema::AGENT_MODE_CONTINUOUS && !is_daemon_owner();
+  std::optional<SyncResult> result =
+      awaits_daemon ? SyncResult{.acknowledges_moves = false} : sync_.apply_view(view);
   if (!result || result->is_postponed) {
     return result;
   }

@@ -9,6 +9,7 @@
 #include "adopt/fdb_monitor.h"
 #include "adopt/host_sync.h"
 #include "adopt/port_watch.h"
+#include "adopt/removed_addresses.h"
 #include "daemon/membership/controller_client.h"
 #include "daemon/membership/table_set.h"
 
@@ -62,6 +63,7 @@ class Agent {
   const schema::AgentMode mode_;
   const uint64_t incarnation_;
   HostSync sync_{options_};
+  RemovedAddresses removed_addresses_;
   bridge::LinkMonitor link_monitor_;
   FdbMonitor fdb_monitor_;
   std::optional<PortWatch> port_watch_;

@@ -204,6 +204,9 @@ class NetworkPlanner {
   /// address. Further addresses get no static entry, because a VM that does not list one may take
   /// it over.
   bool is_outdated(const FdbEntry& entry) const {
+    if (view_.removed_macs.contains(entry.mac)) {
+      return true;
+    }
     const auto further = view_.hosts_by_further_mac.find(entry.mac);
     const bool is_further = further != view_.hosts_by_further_mac.end();
     if (!is_further && view_.listed_macs.contains(entry.mac)) {

@@ -46,6 +46,8 @@ struct NetworkView {
   std::set<uint32_t> bridged_hosts;
   /// The primary and further addresses of all its VMs.
   std::set<uint64_t> listed_macs;
+  /// Those that it has had recently, and no longer has. Only the agent knows them.
+  std::set<uint64_t> removed_macs;
   bool has_tag_rules = false;
   /// False for a network of which the host's tables have only the VNI.
   bool has_all_vms = true;

@@ -8,6 +8,7 @@
 
 #include "adopt/host_view.h"
 #include "adopt/port_discovery.h"
+#include "adopt/proxmox_guests.h"
 #include "adopt/underlay_check.h"
 #include "common/address.h"
 #include "common/toml_reader.h"
@@ -182,7 +183,8 @@ void import_host(const ImportOptions& options, std::span<const Link> links,
     import_vxlan_port(inventory, host);
   }
   const HostView view = build_host_view(inventory, options.host_name);
-  const HostEvidence evidence = {links, read_domain_interfaces(options.libvirt_directory)};
+  HostEvidence evidence = {links, read_domain_interfaces(options.libvirt_directory)};
+  ProxmoxGuests(options.proxmox_directory).add_interfaces(links, evidence.domains);
   for (const VxlanNetwork& network : networks) {
     import_network(options, network, view.get_network(network.vni), evidence, inventory);
   }

@@ -17,6 +17,7 @@ struct ImportOptions {
   std::optional<uint32_t> address;
   std::map<std::string, uint64_t> mac_by_interface;
   std::filesystem::path libvirt_directory;
+  std::filesystem::path proxmox_directory;
 };
 
 /// The entry of this machine as an unmanaged host. Throws common::InputError without an address.

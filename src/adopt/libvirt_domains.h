@@ -19,10 +19,12 @@ enum class MigrationRole : uint8_t { kNone, kSource, kDestination };
 
 struct DomainInterface {
   std::string domain_name;
+  /// 0 if the hypervisor's files lack it for the moment.
   uint64_t mac = 0;
   MigrationRole migration_role = MigrationRole::kNone;
   /// From the domain's metadata. Absent if they are invalid.
   std::optional<std::vector<uint32_t>> tags;
+  bool is_from_libvirt = true;
 };
 
 /// By the name of the interface's device on the host.

@@ -82,18 +82,22 @@ class CommandLine {
     command.add_option("--mac", arguments_.mac_assignments,
                        "INTERFACE=MAC of a guest that the bridge has no entry for");
     command.add_option("--merge", arguments_.inventory_path, "An inventory file to extend");
-    add_libvirt_option(command);
+    add_hypervisor_options(command);
   }
 
-  void add_libvirt_option(CLI::App& command) {
+  void add_hypervisor_options(CLI::App& command) {
     command
         .add_option("--libvirt-directory", arguments_.ports.libvirt_directory,
                     "Where libvirt keeps the status of its running domains")
         ->capture_default_str();
+    command
+        .add_option("--proxmox-directory", arguments_.ports.proxmox_directory,
+                    "Where Proxmox VE keeps the configuration of its guests")
+        ->capture_default_str();
   }
 
   void add_port_options(CLI::App& command) {
-    add_libvirt_option(command);
+    add_hypervisor_options(command);
     command
         .add_option("--agent-directory", arguments_.ports.agent_directory,
                     "Where the agent leaves its state for the libvirt hook")

@@ -46,7 +46,7 @@ void prepare_change(AdminChannel& channel) {
   }
 }
 
-void start_change(AdminChannel& channel, const OwnerChangeOptions& options, bool is_hand_back) {
+void measure_paths(AdminChannel& channel, const OwnerChangeOptions& options) {
   OwnerChangeRequest step;
   daemon::admin::PathSurveyRequest& survey = *step.mutable_measure();
   if (options.path_delay_spread) {
@@ -56,6 +56,10 @@ void start_change(AdminChannel& channel, const OwnerChangeOptions& options, bool
   for (const std::string& warning : response.problems()) {
     spdlog::warn("{}", warning);
   }
+}
+
+void start_change(AdminChannel& channel, const OwnerChangeOptions& options, bool is_hand_back) {
+  OwnerChangeRequest step;
   daemon::admin::OwnerChangePlan& plan = *step.mutable_start();
   plan.set_is_hand_back(is_hand_back);
   plan.set_is_forced(options.is_forced);
@@ -116,8 +120,11 @@ void add_clsact_qdiscs(AdminChannel& channel, std::span<const int> ifindexes, bo
   }
 }
 
-void give_traffic_to_daemon(AdminChannel& channel, const OwnerChangeOptions& options) {
+void give_traffic_to_daemon(AdminChannel& channel, const OwnerChangeOptions& options,
+                            const std::function<void()>& before_start) {
   prepare_change(channel);
+  measure_paths(channel, options);
+  before_start();
   start_change(channel, options, /*is_hand_back=*/false);
 }
 
@@ -146,6 +153,7 @@ void give_traffic_to_kernel(Steering& steering, const OwnerChangeOptions& option
     steering.set_owner(bridge::kOwnerKernel);
     return;
   }
+  measure_paths(*channel, options);
   start_change(*channel, options, /*is_hand_back=*/true);
 }
 

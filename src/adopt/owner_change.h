@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <set>
 
@@ -35,7 +36,9 @@ void add_clsact_qdiscs(daemon::AdminChannel& channel, std::span<const int> ifind
 
 /// These return once the new owner has the traffic, which can be before the frames for every peer
 /// have left. If they throw before the owner has changed, no frame was delayed.
-void give_traffic_to_daemon(daemon::AdminChannel& channel, const OwnerChangeOptions& options);
+/// `before_start` runs after the slow steps, and may throw.
+void give_traffic_to_daemon(daemon::AdminChannel& channel, const OwnerChangeOptions& options,
+                            const std::function<void()>& before_start);
 /// Works without overlayd too.
 void give_traffic_to_kernel(Steering& steering, const OwnerChangeOptions& options);
 

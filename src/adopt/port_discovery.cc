@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "adopt/veth_peer.h"
+#include "bridge/port_marks.h"
 #include "common/address.h"
 #include "inventory/validation.h"
 
@@ -19,7 +20,7 @@ const DomainInterface* find_domain(const HostEvidence& evidence, const Link& por
   }
   // A status file outlives its domain while libvirtd is down, and the name may be reused.
   const Link& device = taps.size() == 1 ? *taps.front() : port;
-  return bridge::has_derived_address(device) &&
+  return domain->second.is_from_libvirt && bridge::has_derived_address(device) &&
                  device.mac != bridge::get_port_address(domain->second.mac)
              ? nullptr
              : &domain->second;
@@ -87,13 +88,19 @@ std::vector<DiscoveredPort> discover_ports(const VxlanNetwork& network,
         .guest_mtu = std::min({link->mtu, network.bridge.mtu, network.vxlan_device.mtu,
                                uint32_t{inventory::kMaxMtu}}),
         .domain = find_domain(evidence, *link)});
-    if (port.domain != nullptr) {
+    const uint64_t marked_mac = bridge::read_port_mark(*link, bridge::PortMark::kGuestAddress);
+    port.is_assigned = true;
+    if (port.domain != nullptr && port.domain->mac != 0) {
       port.mac = port.domain->mac;
-    } else if (port.mac == 0) {
-      select_new_mac(network, source_macs, port);
+    } else if (marked_mac != 0 && (source_macs.empty() || source_macs.contains(marked_mac))) {
+      port.mac = marked_mac;
+    } else {
+      if (port.mac == 0 || marked_mac != 0) {
+        port.mac = 0;
+        select_new_mac(network, source_macs, port);
+      }
+      port.is_assigned = port.mac != 0 && bridge::get_port_address(port.mac) == link->mac;
     }
-    port.is_assigned = port.mac != 0 &&
-                       (port.domain != nullptr || bridge::get_port_address(port.mac) == link->mac);
     port.is_confirmed = source_macs.contains(port.mac);
   }
   return ports;

@@ -6,6 +6,7 @@
 
 #include "adopt/preconditions.h"
 #include "adopt/vxlan_port.h"
+#include "bridge/port_marks.h"
 #include "bridge/residency.h"
 #include "common/address.h"
 #include "inventory/reported_port.h"
@@ -58,6 +59,7 @@ schema::ReportedPort make_port(uint32_t vni, const DiscoveredPort& discovered) {
     port.set_interface(discovered.link->name);
   }
   if (const DomainInterface* domain = discovered.domain) {
+    port.set_has_domain(true);
     if (domain->migration_role == MigrationRole::kSource) {
       port.set_state(schema::PORT_STATE_LEAVING);
     }
@@ -137,6 +139,21 @@ void PortReporter::add_port(const VmKey& key, const DiscoveredPort& found, const
   }
 }
 
+void PortReporter::mark_port(Netlink& netlink, const DiscoveredPort& found) {
+  const Link& link = *found.link;
+  const bool needs_address = found.is_assigned && bridge::get_port_address(found.mac) != link.mac;
+  try {
+    // With invalid tags, the VM keeps its entry and the port its mark.
+    if (found.domain == nullptr || found.domain->tags) {
+      write_port_mark(netlink, link, bridge::PortMark::kTagHash,
+                      bridge::hash_domain_tags(make_port(0, found)));
+    }
+    write_port_mark(netlink, link, bridge::PortMark::kGuestAddress, needs_address ? found.mac : 0);
+  } catch (const std::runtime_error& error) {
+    problems_.push_back(fmt::format("port {}: {}", link.name, error.what()));
+  }
+}
+
 PortReporter::Ports PortReporter::read_ports(const daemon::TableSet& tables,
                                              const schema::Host& host) {
   const uint32_t host_address = host.address();
@@ -147,6 +164,7 @@ PortReporter::Ports PortReporter::read_ports(const daemon::TableSet& tables,
   Netlink netlink;
   const std::vector<Link> links = netlink.list_links();
   evidence.links = links;
+  proxmox_.add_interfaces(links, evidence.domains);
   LocalVms known_vms = list_local_vms(tables, host_address);
   wire::set_vxlan_port(select_port_of_vms(host, known_vms, links));
   std::vector<VxlanNetwork> networks = read_usable_networks(netlink, links);
@@ -168,10 +186,15 @@ PortReporter::Ports PortReporter::read_ports(const daemon::TableSet& tables,
       return !link.has_carrier || bridge::is_ethernet_tunnel(link);
     });
     for (const DiscoveredPort& found : discover_ports(network, known_vms[network.vni], evidence)) {
+      mark_port(netlink, found);
       if (found.mac != 0) {
         const VmKey key(network.vni, found.mac);
         const bool is_known = known_vms[network.vni].contains(found.mac);
         add_port(key, found, is_known ? &tables.get_vms().at(key) : nullptr, host_address, ports);
+        if (found.mac == bridge::make_placeholder_address(*found.link) &&
+            !evidence.dropped_macs.contains(found.link->ifindex)) {
+          silent_ifindexes_.insert(found.link->ifindex);
+        }
       } else if (!found.problem.empty()) {
         problems_.push_back(found.problem);
       } else if (!evidence.dropped_macs.contains(found.link->ifindex)) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "adopt/port_discovery.h"
+#include "adopt/proxmox_guests.h"
 #include "bridge/steering.h"
 #include "daemon/membership/table_set.h"
 #include "schema/host_api.pb.h"
@@ -10,8 +11,8 @@ namespace overlay::adopt {
 
 class PortReporter {
  public:
-  explicit PortReporter(std::filesystem::path libvirt_directory)
-      : libvirt_directory_(std::move(libvirt_directory)) {}
+  PortReporter(std::filesystem::path libvirt_directory, ProxmoxGuests& proxmox)
+      : libvirt_directory_(std::move(libvirt_directory)), proxmox_(proxmox) {}
 
   /// Reads the host's ports, and returns those that the inventory does not reflect.
   schema::PortReport make_report(const daemon::TableSet& tables, const schema::Host& host);
@@ -37,12 +38,15 @@ class PortReporter {
   using Ports = std::map<VmKey, std::optional<schema::ReportedPort>>;
 
   void read_classifier(HostEvidence& evidence);
+  /// See bridge/port_marks.h.
+  void mark_port(Netlink& netlink, const DiscoveredPort& found);
   Ports read_ports(const daemon::TableSet& tables, const schema::Host& host);
   /// `vm` is null unless the tables have it on this host.
   void add_port(const VmKey& key, const DiscoveredPort& found, const schema::Vm* vm,
                 uint32_t host_address, Ports& ports);
 
   const std::filesystem::path libvirt_directory_;
+  ProxmoxGuests& proxmox_;
   /// See HostEvidence.
   std::map<int, uint64_t> confirmed_macs_;
   std::set<int> silent_ifindexes_;

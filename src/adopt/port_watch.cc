@@ -27,7 +27,7 @@ PortWatch::Clock::time_point PortWatch::get_deadline() const {
   if (is_scan_due_) {
     return next_scan_time_;
   }
-  return reporter_.needs_polling() ? Clock::now() + kFramePollInterval : Clock::time_point::max();
+  return reporter_.needs_polling() ? Clock::now() + kFramePollInterval : proxmox_.get_poll_time();
 }
 
 void PortWatch::on_stream_closed() {
@@ -54,6 +54,7 @@ void PortWatch::on_tables(const schema::TableUpdate& update) {
 }
 
 std::optional<schema::PortReport> PortWatch::update_report(const daemon::TableSet& tables) {
+  is_scan_due_ |= proxmox_.consume_changes();
   is_scan_due_ |= domain_monitor_.consume_changes() || reporter_.has_dropped_frame();
   if (!is_enabled()) {
     if (tables.is_loaded()) {

@@ -11,6 +11,7 @@ namespace overlay::adopt {
 
 struct PortWatchOptions {
   std::filesystem::path libvirt_directory = kDefaultLibvirtDirectory;
+  std::filesystem::path proxmox_directory = kDefaultProxmoxDirectory;
   std::filesystem::path agent_directory = kDefaultAgentDirectory;
 };
 
@@ -44,7 +45,8 @@ class PortWatch {
   const std::string host_name_;
   const PortWatchOptions options_;
   DomainMonitor domain_monitor_{options_.libvirt_directory};
-  PortReporter reporter_{options_.libvirt_directory};
+  ProxmoxGuests proxmox_{options_.proxmox_directory};
+  PortReporter reporter_{options_.libvirt_directory, proxmox_};
   /// Empty until the first tables.
   schema::Host host_;
   bool is_scan_due_ = false;

@@ -12,6 +12,7 @@
 #include "adopt/underlay_check.h"
 #include "adopt/vxlan_settings.h"
 #include "bridge/port_identity.h"
+#include "bridge/port_marks.h"
 #include "bridge/port_vlans.h"
 #include "bridge/tunnel_settings.h"
 #include "bridge/tunnel_table.h"
@@ -28,6 +29,17 @@ constexpr uint32_t kVxlanOverhead = 50;
 constexpr const char* kGroupMaskProblem =
     "group_fwd_mask: frames for the link-local groups would be dropped";
 constexpr uint64_t kLocallyAdministeredBit = uint64_t{2} << 40;
+
+/// True if the host's agent will report `port` once its guest sends a frame.
+bool is_silent_port(const HostView& view, std::span<const Link> links, const VxlanNetwork& network,
+                    const Link& port) {
+  return view.reporting_addresses.contains(view.address) &&
+         !bridge::list_guest_taps(links, port).empty() &&
+         std::ranges::none_of(network.fdb_entries, [&](const FdbEntry& entry) {
+           return entry.ifindex == port.ifindex &&
+                  std::ranges::count(links, entry.mac, &Link::mac) == 0;
+         });
+}
 
 /// The bridge and its ports keep forwarding, so their other settings keep their effect.
 class NetworkCheck {
@@ -156,15 +168,17 @@ class NetworkCheck {
     for (const Link& port : network_.guest_ports) {
       const auto mac = macs.find(port.ifindex);
       if (mac == macs.end()) {
-        add_problem("port {} of bridge {} matches no adopted VM of VNI {} in the inventory",
-                    port.name, network_.bridge.name, network_.vni);
+        if (!is_silent_port(context_.view, context_.links, network_, port)) {
+          add_problem("port {} of bridge {} matches no adopted VM of VNI {} in the inventory",
+                      port.name, network_.bridge.name, network_.vni);
+        }
         continue;
       }
       const LocalVm& vm = *std::ranges::find(view_.local_vms, mac->second, &LocalVm::mac);
       const auto is_derived_from = [&](uint64_t vm_mac) {
         return bridge::get_port_address(vm_mac) == port.mac;
       };
-      if (bridge::has_derived_address(port) && !is_derived_from(vm.mac) &&
+      if (bridge::has_derived_address(port) && !bridge::is_assigned_address(port, vm.mac) &&
           std::ranges::none_of(vm.extra_macs, is_derived_from)) {
         add_problem("port {} has the address {}, so its guest has an address that VM {} lacks",
                     port.name, format_mac(port.mac), vm.name);
@@ -193,7 +207,7 @@ class NetworkCheck {
         add_problem("{} forwards {} with its own UDP port, VNI, next hop or IPv6 address",
                     tunnel.name, format_mac(entry.mac));
       }
-      if (entry.ifindex == tunnel.ifindex && entry.mac != 0 &&
+      if (entry.ifindex == tunnel.ifindex && entry.mac != 0 && !network_.guest_ports.empty() &&
           !view_.listed_macs.contains(entry.mac) && view_.gateway_hosts.empty() &&
           !context_.ignored_macs.contains(entry.mac) && !is_host_mac(context_.view, entry.mac)) {
         is_unanswered_by_mac[entry.mac] |= entry.is_unanswered;
@@ -203,7 +217,8 @@ class NetworkCheck {
     for (const auto& [mac, is_unanswered] : is_unanswered_by_mac) {
       // The inventory has every guest of such a host, so this is a bridge or a deleted VM.
       const HostView& host = context_.view;
-      if (host_by_mac[mac] != 0 ? host.reporting_addresses.contains(host_by_mac[mac])
+      if (host_by_mac[mac] != 0 ? host.reporting_addresses.contains(host_by_mac[mac]) ||
+                                      host.managed_addresses.contains(host_by_mac[mac])
                                 : host.reporting_addresses == host.fleet_addresses) {
         continue;
       }
@@ -307,6 +322,22 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
                                    common::format_ipv4(removal.entry.remote_address.value_or(0))));
   }
   return problems;
+}
+
+void mark_silent_ports(Netlink& netlink, const HostView& view, std::span<const Link> links,
+                       std::span<const VxlanNetwork> networks) {
+  for (const VxlanNetwork& network : networks) {
+    const NetworkView& network_view = view.get_network(network.vni);
+    const auto macs = network_view.identify_ports(network, /*needs_strong_evidence=*/false);
+    for (const Link& port : network.guest_ports) {
+      if (port.has_carrier && !macs.contains(port.ifindex) &&
+          is_silent_port(view, links, network, port) &&
+          read_port_mark(port, bridge::PortMark::kGuestAddress) == 0) {
+        write_port_mark(netlink, port, bridge::PortMark::kGuestAddress,
+                        bridge::make_placeholder_address(port));
+      }
+    }
+  }
 }
 
 std::vector<std::string> list_hand_back_problems(const HostView& view,

@@ -40,4 +40,8 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
 std::vector<std::string> list_hand_back_problems(const HostView& view,
                                                  std::span<const VxlanNetwork> networks);
 
+/// Gives each port whose guest has an unknown address a placeholder, which the agent then reports.
+void mark_silent_ports(Netlink& netlink, const HostView& view, std::span<const Link> links,
+                       std::span<const VxlanNetwork> networks);
+
 }  // namespace overlay::adopt

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "bridge/device_identity.h"
+#include "bridge/port_marks.h"
 #include "bridge/residency.h"
 #include "bridge/tap_marks.h"
 #include "wire/udp_port.h"
@@ -332,7 +333,7 @@ void PortBinder::remove_unchecked_entries(std::span<const Link> links) {
     }
     for (const FdbEntry& entry : netlink_.list_fdb_entries(port.ifindex)) {
       // The entry for the guest's own address can still show its arrival.
-      if (entry.kind == FdbEntry::Kind::kLearned && get_port_address(entry.mac) != port.mac) {
+      if (entry.kind == FdbEntry::Kind::kLearned && !is_assigned_address(port, entry.mac)) {
         remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
       }
     }
@@ -440,11 +441,19 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
   std::map<uint64_t, uint32_t> slot_by_mac;
   for (const PortEvidence& port : ports) {
     const uint32_t slot_index = slot_by_ifindex_[port.link->ifindex];
-    const uint64_t mac = mac_by_ifindex[port.link->ifindex];
+    uint64_t& mac = mac_by_ifindex[port.link->ifindex];
     if (mac != port.current_mac) {
       clear_identity(steering_.get_slots()[slot_index]);
     }
-    if (mac != 0) {
+    const uint64_t tag_hash = mac != 0 ? network.vms_by_mac.at(mac).tag_hash : 0;
+    if (tag_hash != 0 && mac != port.current_mac &&
+        read_port_mark(*port.link, PortMark::kTagHash) != tag_hash) {
+      mac = 0;
+      state_->problems.push_back(
+          fmt::format("port {} of bridge {} is blocked: the agent has not found the tags of its "
+                      "VM's entry in its libvirt domain",
+                      port.link->name, vxlan_network.bridge.name));
+    } else if (mac != 0) {
       slot_by_mac[mac] = slot_index;
     } else if (port.link->has_carrier && vni == 0) {
       state_->problems.push_back(fmt::format("port {} of bridge {} is blocked", port.link->name,
@@ -475,7 +484,7 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
         });
       }
       record_failure(*port.link, [&] { set_identity(slot, port, network, vni, mac); });
-      if (slot.is_confirmed != 0 || get_port_address(mac) == port.link->mac) {
+      if (slot.is_confirmed != 0 || is_assigned_address(*port.link, mac)) {
         awaited_claims_.erase(slot_index);
       }
     }

@@ -31,6 +31,8 @@ struct AdoptedVm {
   /// A move from or to this host is armed.
   bool is_armed = false;
   std::vector<uint32_t> tags;
+  /// Unless 0, a new port of the VM needs this PortMark::kTagHash.
+  uint64_t tag_hash = 0;
   std::vector<uint64_t> extra_macs;
   bool is_gateway = false;
 };

@@ -8,6 +8,7 @@
 #include <optional>
 #include <tuple>
 
+#include "bridge/port_marks.h"
 #include "common/address.h"
 
 namespace overlay::bridge {
@@ -22,6 +23,9 @@ enum Rank : uint8_t { kName, kSource, kCurrent, kNameAndSource, kPortAddress };
 
 std::optional<Rank> rank_evidence(const PortEvidence& port, uint64_t mac, const InterfaceByMac& vms,
                                   bool has_tag_rules) {
+  if (const uint64_t marked_mac = read_port_mark(*port.link, PortMark::kGuestAddress)) {
+    return marked_mac == mac ? std::optional(kPortAddress) : std::nullopt;
+  }
   const auto address_match_count = std::ranges::count_if(
       vms, [&](const auto& vm) { return get_port_address(vm.first) == port.link->mac; });
   const bool has_address = get_port_address(mac) == port.link->mac;
@@ -63,6 +67,11 @@ bool has_derived_address(const Link& port) {
   return port.mac >> 40 == 0xfe && port.mac != kConstantAddress && assign_type != NET_ADDR_RANDOM;
 }
 
+bool is_assigned_address(const Link& port, uint64_t guest_mac) {
+  const uint64_t marked_mac = read_port_mark(port, PortMark::kGuestAddress);
+  return marked_mac != 0 ? marked_mac == guest_mac : get_port_address(guest_mac) == port.mac;
+}
+
 std::map<int, uint64_t> identify_ports(std::span<const PortEvidence> ports,
                                        const InterfaceByMac& vms, bool has_tag_rules) {
   // A port whose guest runs wins, then the stronger evidence, then the port that has the VM.
@@ -70,7 +79,7 @@ std::map<int, uint64_t> identify_ports(std::span<const PortEvidence> ports,
   for (const PortEvidence& port : ports) {
     for (const auto& [mac, interface] : vms) {
       if (mac != port.current_mac && interface != port.link->name &&
-          get_port_address(mac) != port.link->mac && !port.source_macs.contains(mac)) {
+          !is_assigned_address(*port.link, mac) && !port.source_macs.contains(mac)) {
         continue;
       }
       if (const std::optional<Rank> rank = rank_evidence(port, mac, vms, has_tag_rules)) {
@@ -92,9 +101,12 @@ std::map<int, uint64_t> identify_ports(std::span<const PortEvidence> ports,
 
 std::string explain_missing_identity(const PortEvidence& port, const InterfaceByMac& vms,
                                      const std::map<int, uint64_t>& mac_by_ifindex, uint32_t vni) {
+  const uint64_t marked_mac = read_port_mark(*port.link, PortMark::kGuestAddress);
   for (const auto& [mac, interface] : vms) {
     const bool has_name = interface == port.link->name;
-    if (!has_name && !port.source_macs.contains(mac) && get_port_address(mac) != port.link->mac) {
+    if (marked_mac != 0 ? marked_mac != mac
+                        : !has_name && !port.source_macs.contains(mac) &&
+                              get_port_address(mac) != port.link->mac) {
       continue;
     }
     const std::string vm = "the VM with address " + common::format_mac(mac);

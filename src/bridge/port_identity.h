@@ -1,7 +1,8 @@
 // Decides which VM is behind each guest port of one network's bridge. Interface names are reused,
 // so a port's identity is the bridge's network and a MAC address. The evidence, strongest first:
 //
-//   1. The port's own address is the VM's with the first byte fe, as libvirt sets it.
+//   1. The port has the mark of the VM's address (port_marks.h). Without a mark, its own address is
+//      the VM's with the first byte fe, as libvirt sets it.
 //   2. The port has the VM's interface name, and the guest has sent from the VM's address.
 //   3. The port is the VM's already, and the guest has sent from the VM's address.
 //
@@ -39,6 +40,9 @@ uint64_t get_port_address(uint64_t guest_mac);
 /// True if `port` has an address that a hypervisor has derived from its guest's, with the first
 /// byte fe. One in 64 of the addresses that Linux chooses at random also begins with fe.
 bool has_derived_address(const Link& port);
+
+/// True if `port` has the first kind of evidence for `guest_mac`.
+bool is_assigned_address(const Link& port, uint64_t guest_mac);
 
 /// Returns the MAC address of each identified port's VM, by ifindex. No VM has two ports.
 std::map<int, uint64_t> identify_ports(std::span<const PortEvidence> ports,

@@ -153,12 +153,16 @@ void FleetState::apply_change(const schema::StateChange& change, inventory::Dirt
   for (const auto& [address, process] : change.unlisted_processes()) {
     unlisted_processes[address] = process;
   }
+  for (const auto& [name, ports] : change.held_ports()) {
+    held_ports[name] = ports;
+  }
   for (const auto& [vni, network] : change.unreported_networks()) {
     unreported_networks[vni] = network;
   }
   rejoined_addresses.insert(change.rejoined_addresses().begin(), change.rejoined_addresses().end());
   if (lost_revision == 0) {
     unlisted_processes.clear();
+    held_ports.clear();
   } else {
     unreported_networks.clear();
     rejoined_addresses.clear();
@@ -186,6 +190,7 @@ schema::StateChange FleetState::make_snapshot() const {
   }
   snapshot.mutable_unlisted_processes()->insert(unlisted_processes.begin(),
                                                 unlisted_processes.end());
+  snapshot.mutable_held_ports()->insert(held_ports.begin(), held_ports.end());
   snapshot.mutable_unreported_networks()->insert(unreported_networks.begin(),
                                                  unreported_networks.end());
   snapshot.mutable_rejoined_addresses()->Add(rejoined_addresses.begin(), rejoined_addresses.end());

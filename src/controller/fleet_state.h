@@ -52,6 +52,8 @@ struct FleetState {
   std::map<std::string, schema::HostProcess> processes;
   /// See StateChange.unlisted_processes.
   std::map<uint32_t, schema::HostProcess> unlisted_processes;
+  /// See StateChange.held_ports.
+  std::map<std::string, schema::HeldPorts> held_ports;
   /// See StateChange.unreported_networks.
   std::map<uint32_t, schema::UnreportedNetwork> unreported_networks;
   /// See StateChange.rejoined_addresses.

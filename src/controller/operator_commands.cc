@@ -4,6 +4,7 @@
 
 #include "controller/memory_budget.h"
 #include "controller/migration/move_admission.h"
+#include "controller/restore/held_ports.h"
 #include "controller/restore/recovery_evidence.h"
 #include "controller/restore/rejoin_wait.h"
 #include "controller/restore/restore.h"
@@ -133,7 +134,7 @@ class CommandHandler {
   void dispatch(const HealthMonitor& health) {
     switch (request_.kind_case()) {
       case api::ChangeRequest::kEdit:
-        return edit_inventory(request_.edit());
+        return edit_inventory(merge_held_ports(decision_, presence_, request_.edit()));
       case api::ChangeRequest::kSetStage:
         return set_stage(request_.set_stage());
       case api::ChangeRequest::kRollBack:
@@ -374,11 +375,7 @@ class CommandHandler {
     }
     check_change_memory(state_, change, directory_);
     if (is_recovery) {
-      check_recovered_vnis(state_, presence_, change);
-      check_unknown_networks(state_, presence_, change);
-      if (!edit.forces_moves()) {
-        check_recovered_moves(state_, presence_, change);
-      }
+      check_recovery(state_, presence_, edit, change);
     } else {
       check_new_networks(decision_, change);
       check_exempt_peers(state_, change);

@@ -36,8 +36,14 @@ schema::Network make_reported_network(uint32_t vni) {
   return network;
 }
 
-std::string make_reported_vm_name(const schema::VmKey& key) {
-  return fmt::format("vni-{}-{:012x}", key.vni(), key.mac());
+schema::Vm make_reported_vm(const schema::ReportedPort& port) {
+  schema::Vm vm;
+  vm.set_name(fmt::format("vni-{}-{:012x}", port.vm().vni(), port.vm().mac()));
+  vm.set_mac(port.vm().mac());
+  vm.set_port_type(schema::PORT_TYPE_ADOPTED);
+  vm.set_guest_mtu(port.guest_mtu());
+  vm.set_is_reported(true);
+  return vm;
 }
 
 std::string find_identity_problem(const schema::Vm& vm, uint32_t address,

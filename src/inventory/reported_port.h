@@ -8,8 +8,8 @@ namespace overlay::inventory {
 
 /// The entry that a report adds for a VNI that the inventory lacks.
 schema::Network make_reported_network(uint32_t vni);
-/// The name of the entry that a report adds.
-std::string make_reported_vm_name(const schema::VmKey& key);
+/// The entry that a report adds, before apply_reported_port().
+schema::Vm make_reported_vm(const schema::ReportedPort& port);
 
 /// Returns why `port`, on the host at `address`, cannot be that of the existing `vm`, or "". A
 /// guest chooses its source address, so that alone gives it no existing entry.

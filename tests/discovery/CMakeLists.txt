@@ -2,7 +2,11 @@ include(../harness/fleet_tests.cmake)
 add_fleet_tests(discovery test_ports.py)
 add_fleet_tests(discovery test_authority.py test_vm_of_a_lost_host_starts_elsewhere)
 add_fleet_tests(discovery test_moves.py
+  test_domain_keeps_its_tags_or_gets_those_of_the_destination
   test_guest_without_libvirt_is_followed_once_its_old_port_is_gone)
+add_fleet_tests(discovery test_without_libvirt.py
+  test_proxmox_guest_is_reachable_before_its_old_port_is_gone)
+add_fleet_tests(discovery test_declared_inventory.py)
 add_fleet_tests(discovery test_rollout.py)
 add_fleet_tests(discovery test_libvirt.py test_libvirt_migrates_a_domain_without_the_hook)
 

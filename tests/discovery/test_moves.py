@@ -5,19 +5,19 @@ from scripted_cloud import (create_reporting_hosts, find_vm, remove_domain, run_
                             write_domain)
 
 
-def migrate_domain(guest, host):
+def migrate_domain(guest, host, old_tags="", new_tags=""):
     """Follows libvirt's steps, with its hook."""
     fleet, old_host = host.fleet, guest.host
 
     def prepare_destination():
-        write_domain(host, guest, "migration in")
+        write_domain(host, guest, "migration in", new_tags)
         run_hook(host, guest)
         assert fleet.get_status()["moving_vms"] == [find_vm(fleet, guest.mac)["name"]]
 
-    write_domain(old_host, guest, "migration out")
+    write_domain(old_host, guest, "migration out", old_tags)
     guest.migrate_guest(host, prepare_destination)
     remove_domain(old_host, guest)
-    write_domain(host, guest)
+    write_domain(host, guest, tags=new_tags)
 
 
 def test_domain_migrates_between_all_kinds_of_host(fleet):
@@ -33,6 +33,24 @@ def test_domain_migrates_between_all_kinds_of_host(fleet):
         wait_for_vm(fleet, mover.mac, host=host.name)
     fleet.run_overlayctl("wait", "--moves")
     assert all(stream.finish_stream().is_clean for stream in streams)
+    assert "removed 1 VM" not in fleet.run_overlayctl("audit", "--limit=1000").stdout
+
+
+def test_domain_keeps_its_tags_or_gets_those_of_the_destination(fleet):
+    h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=2)
+    fleet.run_overlayctl("network", "add", "shop", "--vni=100", "--default=deny",
+                         "--rule=allow:7:7", "--libvirt-tags=true")
+    mover, peer = LinuxGuest(h1), LinuxGuest(h2)
+    for guest in (mover, peer):
+        write_domain(guest.host, guest, tags="7")
+    peer.wait_for_ping(mover.ipv4)
+    stream = TcpStream(peer, mover)
+    for host, tags in ((h2, [7]), (h1, [7, 8])):
+        migrate_domain(mover, host, old_tags="7", new_tags=",".join(map(str, tags)))
+        stream.wait_for_progress()
+        wait_for_vm(fleet, mover.mac, host=host.name, tags=tags)
+        fleet.run_overlayctl("wait", "--moves")
+    assert stream.finish_stream().is_clean
     assert "removed 1 VM" not in fleet.run_overlayctl("audit", "--limit=1000").stdout
 
 

@@ -8,6 +8,7 @@ add_fleet_tests(discovery_faults test_joining.py
 add_fleet_tests(discovery_faults test_restore.py
   test_reports_repair_a_restored_inventory
   test_restore_does_not_interrupt_a_vm_that_the_snapshot_lacks
+  test_restore_does_not_interrupt_vms_that_have_changed_their_host_or_port
   test_host_does_not_resume_from_a_revision_that_the_store_has_repeated)
 add_fleet_tests(discovery_faults test_reuse.py
   test_port_name_is_reused_in_another_network

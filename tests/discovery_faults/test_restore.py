@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from harness import TapGuest, wait_until
 from scripted_cloud import (create_reporting_hosts, read_inventory, start_agent, wait_for_vm,
                             write_domain)
@@ -33,8 +31,9 @@ def apply_stale_export(fleet):
     fleet.run_overlayctl("apply", fleet.inventory_path, "--wait", "--skip-absent")
 
 
-def wait_for_inventory(fleet):
-    expected = sorted((guest.mac, f"vni-{guest.vni}", guest.host.name) for guest in fleet.guests)
+def wait_for_inventory(fleet, network_name=None):
+    expected = sorted((guest.mac, network_name or f"vni-{guest.vni}", guest.host.name)
+                      for guest in fleet.guests)
     wait_until(lambda: expected == sorted((vm["mac"], vm["network"], vm["host"])
                                           for vm in read_inventory(fleet).get("vm", [])),
                f"the inventory has the VMs {expected}")
@@ -64,8 +63,6 @@ def test_reports_repair_a_restored_inventory(fleet, recorder):
     assert not recorder.list_lost_rounds(old_guests, first_round)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the recovery's apply removes the VM until its host reports it again")
 def test_restore_does_not_interrupt_a_vm_that_the_snapshot_lacks(fleet, recorder):
     h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=2)
     save_snapshot(fleet)
@@ -75,6 +72,33 @@ def test_restore_does_not_interrupt_a_vm_that_the_snapshot_lacks(fleet, recorder
     restore_snapshot(fleet)
     apply_stale_export(fleet)
     wait_for_inventory(fleet)
+    assert not recorder.list_lost_rounds(guests, first_round)
+
+
+def test_restore_does_not_interrupt_vms_that_have_changed_their_host_or_port(fleet, recorder):
+    """The agent of h2 is down, so only its overlayd can name its VMs."""
+    h1, h2, h3 = hosts = create_reporting_hosts(fleet, 3, adopted_count=2)
+    fleet.run_overlayctl("network", "add", "shop", "--vni=100", "--default=deny",
+                         "--rule=allow:1:1", "--default-tags=1")
+    guests = [recorder.add_guest(TapGuest(host)) for host in hosts]
+    moved, deleted = (recorder.add_guest(TapGuest(h1)) for _ in range(2))
+    recorder.wait_for_connectivity()
+    save_snapshot(fleet)
+    for guest in (moved, deleted):
+        recorder.delete_guest(guest)
+    guests += [recorder.add_guest(guest)
+               for guest in (TapGuest(h2, mac=moved.mac), TapGuest(h2), TapGuest(h3))]
+    recorder.wait_for_connectivity()
+    wait_for_inventory(fleet, network_name="shop")
+    fleet.run_overlayctl("wait")
+    first_round = recorder.round_number
+    h2.agent.kill()
+    restore_snapshot(fleet)
+    wait_until(lambda: fleet.get_status()["is_inventory_stale"], "the restore is detected")
+    wait_until(lambda: fleet.get_status()["hosts"][2]["is_agent_connected"], "h3 has rejoined")
+    apply_stale_export(fleet)
+    wait_for_inventory(fleet, network_name="shop")
+    recorder.wait_for_rounds(25)
     assert not recorder.list_lost_rounds(guests, first_round)
 
 

@@ -8,10 +8,6 @@ from harness import TapGuest
 from scripted_cloud import (create_reporting_hosts, find_vm, remove_domain, start_agent,
                             wait_for_vm, write_domain)
 
-INHERITS_TAGS = pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="overlayd binds the new port to the deleted VM's entry until the entry changes")
-
 
 def kill_process(host, name):
     """Returns the function that starts the process again."""
@@ -57,8 +53,8 @@ def test_port_name_is_reused_in_another_network(fleet, recorder, outage, has_sam
 
 @pytest.mark.parametrize("successor_kind, outage", [
     *itertools.product(["mac_elsewhere", "port_name"], ["none", "agent", "controller"]),
-    pytest.param("mac_here", "agent", marks=INHERITS_TAGS),
-    pytest.param("mac_here", "controller", marks=INHERITS_TAGS),
+    ("mac_here", "agent"),
+    ("mac_here", "controller"),
 ])
 def test_successor_does_not_get_the_tags_of_a_deleted_vm(fleet, recorder, outage, successor_kind):
     h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=2)

@@ -108,7 +108,6 @@ def test_guest_without_libvirt_is_reachable_before_its_old_port_is_gone(fleet):
     assert results == [True]
 
 
-@mark_open_bug("take-over refuses a port whose guest has sent no frame to learn its address from")
 def test_silent_guest_without_libvirt_does_not_block_a_take_over(fleet):
     [host] = create_reporting_hosts(
         fleet, 1, adopted_count=0, layout=Layout(has_libvirt_addresses=False))

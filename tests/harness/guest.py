@@ -29,8 +29,9 @@ class Guest:
         self.name = name or f"vm{self.index}"
         self.mac = mac or f"52:54:00:00:{self.index >> 8:02x}:{self.index & 255:02x}"
         self.layout = layout or host.fleet.layout
-        self.port = f"vnet{self.index}"
-        self.bridge_port = f"fwpr{self.index}" if self.layout.has_firewall_bridges else self.port
+        self.port = self.bridge_port = self.layout.port_name.format(index=self.index)
+        if self.layout.has_firewall_bridges:
+            self.bridge_port = self.layout.firewall_port_name.format(index=self.index)
         host.fleet.guests.append(self)
 
     def open_frame_descriptor(self):

@@ -20,6 +20,9 @@ class Layout:
     has_static_peers: bool = True
     # Each guest has a bridge of its own, which a veth pair connects to the network's.
     has_firewall_bridges: bool = False
+    # The names of a guest's device, and of the port that leads to its firewall bridge.
+    port_name: str = "vnet{index}"
+    firewall_port_name: str = "fwpr{index}"
     # A guest's port has the guest's address with the first byte fe.
     has_libvirt_addresses: bool = True
     mtu: int = 1500

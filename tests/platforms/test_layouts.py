@@ -6,6 +6,7 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 from cloud import VNI, Cloud
+from discovery import proxmox_cluster
 from discovery.scripted_cloud import read_inventory
 from evpn import Evpn
 from harness import FrameStream, Layout, SwitchedUnderlay, wait_until
@@ -65,10 +66,24 @@ class Proxmox(Cloud):
         vxlan_options="dstport 4789 local {address}",
         has_ipv6=True,
         has_firewall_bridges=True,
+        port_name=proxmox_cluster.LAYOUT.port_name,
+        firewall_port_name=proxmox_cluster.LAYOUT.firewall_port_name,
         has_libvirt_addresses=False,
     )
     has_libvirt = False
     mac_prefix = "bc:24:11"
+
+    def start_services(self):
+        self._cluster = proxmox_cluster.ProxmoxCluster(self.fleet)
+
+    def prepare_port(self, guest, host):
+        self._cluster.write_guest(guest)
+
+    def migrate_vm(self, guest, host):
+        self._cluster.migrate_guest(guest, host)
+
+    def withdraw_location(self, guest):
+        self._cluster.remove_guest(guest)
 
 
 def read_tunnel(host):

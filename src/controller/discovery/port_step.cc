@@ -56,7 +56,7 @@ class PortPlanner {
       return claim_vm(*vm);
     }
     if (vm->next_host_address() != 0) {
-      return has_migration_failed(*vm) ? cancel_move(*vm) : std::nullopt;
+      return has_migration_failed(*vm) ? cancel_move(*vm) : update_arriving_vm(*vm);
     }
     return vm->host_address() == address_ ? update_vm(*vm) : std::nullopt;
   }
@@ -118,12 +118,7 @@ class PortPlanner {
                                          ? entry->network
                                          : *edit.mutable_add()->add_networks() =
                                                inventory::make_reported_network(port_.vm().vni());
-    schema::Vm vm;
-    vm.set_name(inventory::make_reported_vm_name(port_.vm()));
-    vm.set_mac(port_.vm().mac());
-    vm.set_port_type(schema::PORT_TYPE_ADOPTED);
-    vm.set_guest_mtu(port_.guest_mtu());
-    vm.set_is_reported(true);
+    schema::Vm vm = inventory::make_reported_vm(port_);
     schema::VmSpec& spec = *edit.mutable_add()->add_vms();
     *spec.mutable_vm() = apply_port(std::move(vm), network);
     spec.set_network(network.name());
@@ -141,6 +136,18 @@ class PortPlanner {
       return step;
     }
     schema::Vm updated = apply_port(vm, get_network());
+    return updated.SerializeAsString() != vm.SerializeAsString() ? write_vm(std::move(updated))
+                                                                 : std::nullopt;
+  }
+
+  /// The new host blocks a port whose domain has other tags than the entry.
+  Step update_arriving_vm(const schema::Vm& vm) const {
+    if (vm.next_host_address() != address_ || !port_.has_domain()) {
+      return std::nullopt;
+    }
+    schema::Vm updated = apply_port(vm, get_network());
+    updated.set_port_state(vm.port_state());
+    updated.set_interface(vm.interface());
     return updated.SerializeAsString() != vm.SerializeAsString() ? write_vm(std::move(updated))
                                                                  : std::nullopt;
   }

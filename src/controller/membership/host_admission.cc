@@ -4,6 +4,7 @@
 
 #include "common/address.h"
 #include "controller/membership/supported_releases.h"
+#include "controller/restore/held_ports.h"
 #include "controller/restore/recovery_evidence.h"
 #include "controller/restore/restore.h"
 #include "controller/rollout/exempt_hosts.h"
@@ -160,6 +161,7 @@ std::vector<grpc::Status> decide_joins(const std::vector<std::shared_ptr<HostStr
   std::vector<grpc::Status> statuses;
   std::vector<const schema::Hello*> accepted_hellos;
   for (const auto& stream : candidates) {
+    record_held_ports(stream->get_hello(), decision);
     if (is_agent(stream->get_hello())) {
       statuses.push_back(decide_agent_join(stream->get_hello(), decision));
       continue;

@@ -256,6 +256,10 @@ void end_contradicted_moves(const std::vector<const schema::Hello*>& hellos, Dec
   }
 }
 
+namespace {
+
+/// Throws RequestError if `change` gives a VNI to another network while a host may have the old
+/// one.
 void check_recovered_vnis(const FleetState& state, const Presence& presence,
                           const schema::InventoryChange& change) {
   inventory::AddressSet managed_addresses;
@@ -281,6 +285,7 @@ void check_recovered_vnis(const FleetState& state, const Presence& presence,
   }
 }
 
+/// The same for a network that is newer than the lost history, whose quarantines are unknown.
 void check_unknown_networks(const FleetState& state, const Presence& presence,
                             const schema::InventoryChange& change) {
   const ReportsByAddress reports = collect_reports(state, presence);
@@ -322,15 +327,7 @@ void check_unknown_networks(const FleetState& state, const Presence& presence,
   }
 }
 
-bool have_all_hosts_reported(const FleetState& state, const schema::InventorySpec& spec) {
-  return std::ranges::all_of(spec.hosts(), [&](const schema::Host& host) {
-    const auto process = state.processes.find(host.name());
-    return host.unmanaged() || state.unlisted_processes.contains(host.address()) ||
-           (process != state.processes.end() &&
-            (process->second.table_revision() != 0 || process->second.has_armed_moves()));
-  });
-}
-
+/// Throws RequestError if `change` finishes a move of the backup that no host can report on.
 void check_recovered_moves(const FleetState& state, const Presence& presence,
                            const schema::InventoryChange& change) {
   const ReportsByAddress reports = collect_reports(state, presence);
@@ -346,6 +343,26 @@ void check_recovered_moves(const FleetState& state, const Presence& presence,
           RequestError::kRetryLater);
     }
   }
+}
+
+}  // namespace
+
+void check_recovery(const FleetState& state, const Presence& presence,
+                    const schema::InventoryEdit& edit, const schema::InventoryChange& change) {
+  check_recovered_vnis(state, presence, change);
+  check_unknown_networks(state, presence, change);
+  if (!edit.forces_moves()) {
+    check_recovered_moves(state, presence, change);
+  }
+}
+
+bool have_all_hosts_reported(const FleetState& state, const schema::InventorySpec& spec) {
+  return std::ranges::all_of(spec.hosts(), [&](const schema::Host& host) {
+    const auto process = state.processes.find(host.name());
+    return host.unmanaged() || state.unlisted_processes.contains(host.address()) ||
+           (process != state.processes.end() &&
+            (process->second.table_revision() != 0 || process->second.has_armed_moves()));
+  });
 }
 
 }  // namespace overlay::controller

@@ -20,17 +20,11 @@ void recover_unreported_moves(const std::vector<const schema::Hello*>& hellos, D
 /// later move. Its reporter was outdated.
 void end_contradicted_moves(const std::vector<const schema::Hello*>& hellos, Decision& decision);
 
-/// Throws RequestError if `change` gives a VNI to another network while a host may have the old
-/// one.
-void check_recovered_vnis(const FleetState& state, const Presence& presence,
-                          const schema::InventoryChange& change);
-/// The same for a network that is newer than the lost history, whose quarantines are unknown.
-void check_unknown_networks(const FleetState& state, const Presence& presence,
-                            const schema::InventoryChange& change);
+/// Throws RequestError if `change`, which `edit` makes to end a recovery, could give a VNI to a
+/// second network or finish a move that is still armed.
+void check_recovery(const FleetState& state, const Presence& presence,
+                    const schema::InventoryEdit& edit, const schema::InventoryChange& change);
 /// True if each managed host of `spec` has sent its Hello since the recovery began.
 bool have_all_hosts_reported(const FleetState& state, const schema::InventorySpec& spec);
-/// Throws RequestError if `change` finishes a move of the backup that no host can report on.
-void check_recovered_moves(const FleetState& state, const Presence& presence,
-                           const schema::InventoryChange& change);
 
 }  // namespace overlay::controller

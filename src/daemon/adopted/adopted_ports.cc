@@ -7,6 +7,7 @@
 
 #include <atomic>
 
+#include "bridge/port_marks.h"
 #include "bridge/uplink_offloads.h"
 #include "protocol/stage.h"
 #include "wire/udp_port.h"
@@ -516,6 +517,7 @@ std::optional<bridge::AdoptedNetwork> AdoptedPorts::read_network(Classifier& cla
         .location = get_location(vm->second, config_.uplink.address),
         .is_armed = vm->second.next_host_address() != 0,
         .tags = {vm->second.tags().begin(), vm->second.tags().end()},
+        .tag_hash = bridge::hash_domain_tags(vm->second, network->second),
         .extra_macs = {vm->second.extra_macs().begin(), vm->second.extra_macs().end()},
         .is_gateway = vm->second.is_gateway()};
     if ((vm->second.is_gateway() || !vm->second.extra_macs().empty()) &&

@@ -135,6 +135,7 @@ bool HostState::is_waiting_for_engine() const {
 void HostState::fill_hello(schema::Hello& hello) const {
   hello.set_table_revision(tables_.get_revision());
   hello.set_can_resume(true);
+  tables_.add_held_ports(hello);
   schema::ArmedMoves& armed_moves = *hello.mutable_armed_moves();
   for (const auto& [key, vm] : tables_.get_vms()) {
     if (vm.next_host_address() != 0) {

@@ -6,6 +6,10 @@
 
 #include "schema/tables.pb.h"
 
+namespace overlay::schema {
+class Hello;
+}
+
 namespace overlay::daemon {
 
 /// The result of a snapshot and the deltas that followed it.
@@ -20,6 +24,8 @@ class TableSet {
   schema::TableUpdate apply_resumption(schema::TableUpdate update);
   schema::TableUpdate make_snapshot() const;
   void add_retired_moves(schema::TableUpdate& update) const;
+  /// Sets Hello.held_ports for the host that `hello` names.
+  void add_held_ports(schema::Hello& hello) const;
   /// True if `update` is a snapshot that would change nothing.
   bool is_repeated_by(const schema::TableUpdate& update) const;
 

@@ -1,0 +1,74 @@
+#include "bridge/port_marks.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <charconv>
+#include <span>
+
+#include "schema/host_api.pb.h"
+
+namespace overlay::bridge {
+namespace {
+
+std::string_view get_prefix(PortMark mark) {
+  return mark == PortMark::kGuestAddress ? "overlay-guest-" : "overlay-tags-";
+}
+
+std::string make_name(const Link& port, PortMark mark, uint64_t value) {
+  return fmt::format("{}{:012x}-{}", get_prefix(mark), value, port.ifindex);
+}
+
+uint64_t hash_tags(std::span<const uint32_t> values,
+                   const google::protobuf::RepeatedPtrField<std::string>& names) {
+  const std::string text = fmt::format("{} {}", fmt::join(values, ","), fmt::join(names, ","));
+  return values.empty() && names.empty() ? 0 : XXH64(text.data(), text.size(), 0) | 1;
+}
+
+}  // namespace
+
+uint64_t read_port_mark(const Link& port, PortMark mark) {
+  for (const std::string& name : port.alternative_names) {
+    if (name.starts_with(get_prefix(mark))) {
+      uint64_t value = 0;
+      std::from_chars(name.data() + get_prefix(mark).size(), name.data() + name.size(), value, 16);
+      return value;
+    }
+  }
+  return 0;
+}
+
+void write_port_mark(Netlink& netlink, const Link& port, PortMark mark, uint64_t value) {
+  const std::string new_name = value != 0 ? make_name(port, mark, value) : "";
+  if (value != 0 && std::ranges::count(port.alternative_names, new_name) == 0) {
+    netlink.add_alternative_name(port.ifindex, new_name);
+  }
+  for (const std::string& name : port.alternative_names) {
+    if (name.starts_with(get_prefix(mark)) && name != new_name) {
+      netlink.remove_alternative_name(port.ifindex, name);
+    }
+  }
+}
+
+uint64_t hash_domain_tags(const schema::ReportedPort& port) {
+  return hash_tags({port.tags().data(), static_cast<size_t>(port.tags_size())}, port.tag_names());
+}
+
+uint64_t hash_domain_tags(const schema::Vm& vm, const schema::Network& network) {
+  if (!vm.is_reported() || !network.accepts_libvirt_tags() ||
+      std::ranges::equal(vm.tags(), network.default_tags())) {
+    return 0;
+  }
+  // The values of the names follow the numeric tags.
+  const int numeric_count = std::max(vm.tags_size() - vm.reported_tag_names_size(), 0);
+  return hash_tags({vm.tags().data(), static_cast<size_t>(numeric_count)}, vm.reported_tag_names());
+}
+
+uint64_t make_placeholder_address(const Link& port) {
+  // Unicast and locally administered. A port's own address is random or begins with fe.
+  constexpr uint64_t kPrefix = 0x0e4f00000000;
+  return kPrefix | (XXH64(&port.mac, sizeof port.mac, port.ifindex) & 0xffffffff);
+}
+
+}  // namespace overlay::bridge

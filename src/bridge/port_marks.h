@@ -1,0 +1,38 @@
+// What the agent knows of a guest's port from its hypervisor, for overlayd. Each mark is an
+// alternative name of the port, so it needs no controller and ends with the device:
+//
+//   overlay-guest-MAC-IFINDEX   The guest's address, if the port's own does not show it.
+//   overlay-tags-HASH-IFINDEX   The tags of the guest's libvirt domain, if it has any.
+//
+// A VM's entry outlives its domain until the host's report reaches a controller, and the next
+// domain may have the same address. overlayd therefore gives an entry with a domain's tags only to
+// a port with the mark of those tags.
+#pragma once
+
+#include "bridge/netlink.h"
+
+namespace overlay::schema {
+class Network;
+class ReportedPort;
+class Vm;
+}  // namespace overlay::schema
+
+namespace overlay::bridge {
+
+enum class PortMark : uint8_t { kGuestAddress, kTagHash };
+
+/// Returns 0 if `port` has no such mark.
+uint64_t read_port_mark(const Link& port, PortMark mark);
+/// Replaces that mark of `port`. A `value` of 0 only removes it.
+void write_port_mark(Netlink& netlink, const Link& port, PortMark mark, uint64_t value);
+
+/// Returns 0 if `port` has no tags.
+uint64_t hash_domain_tags(const schema::ReportedPort& port);
+/// Returns 0 unless `vm` has tags that not every reported VM of `network` would get.
+uint64_t hash_domain_tags(const schema::Vm& vm, const schema::Network& network);
+
+/// Stands for the address of a guest that has sent no frame, so that the guest gets its network's
+/// broadcasts and can answer one.
+uint64_t make_placeholder_address(const Link& port);
+
+}  // namespace overlay::bridge

@@ -1,0 +1,43 @@
+"""The agent and take-over, while a cloud edits the inventory itself."""
+
+from harness import Layout, LinuxGuest, wait_until
+from scripted_cloud import wait_for_agents
+
+
+def test_entry_of_a_removed_vm_does_not_block_a_take_over(fleet):
+    h1, h2 = hosts = fleet.create_hosts(2)
+    resident, removed, _ = map(LinuxGuest, (h1, h2, h2))
+    resident.wait_for_ping(removed.ipv4)
+    fleet.apply_inventory()
+    for host in hosts:
+        host.start_agent()
+    wait_for_agents(fleet)
+    fleet.run_overlayctl("wait")
+    resident.wait_for_ping(removed.ipv4)
+    removed.delete_guest()
+    fleet.run_overlayctl("vm", "remove", removed.name, "--wait")
+    assert removed.mac not in h1.run_shell("bridge fdb show")
+    h1.take_over()
+
+
+def has_flood_entry(host):
+    return "00:00:00:00:00:00" in host.run_shell("bridge fdb show")
+
+
+def test_agent_writes_no_entry_for_a_managed_host(fleet):
+    """After a reboot, its guests would otherwise send past overlayd."""
+    h1, h2 = hosts = fleet.create_hosts(2, Layout(has_static_peers=False))
+    for host in hosts:
+        LinuxGuest(host)
+    fleet.apply_inventory()
+    fleet.inventory_path.write_text(
+        fleet.inventory_path.read_text().replace("managed = false", "managed = true", 1))
+    fleet.run_overlayctl("apply", fleet.inventory_path)
+    for host in hosts:
+        host.start_agent()
+    wait_for_agents(fleet)
+    wait_until(lambda: has_flood_entry(h2), "h2 has its entries")
+    fleet.run_overlayctl("vm", "set-tags", fleet.guests[1].name, 1, "--wait", "--skip-absent")
+    assert not has_flood_entry(h1)
+    fleet.apply_inventory()
+    wait_until(lambda: has_flood_entry(h1), "h1 has its entries")
