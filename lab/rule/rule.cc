@@ -14,6 +14,9 @@ constexpr Nanoseconds kRepeatHistory = 3 * kSecond;
 /// A path with this round trip can outlast the copies, and a repair takes up to this long.
 constexpr Nanoseconds kRepairTime = kSecond;
 
+/// A gap's timeout is 1.25 round trips of up to this length, if that exceeds kGapTimeout.
+constexpr Nanoseconds kMaxGapRoundTrip = kSecond;
+
 /// By then, every host has given up a silent old host.
 constexpr Nanoseconds kMaxMoveWait = 4900 * kMillisecond;
 
@@ -384,6 +387,18 @@ bool may_wait_behind_gap(const FaultLog& log, const Location& location) {
          });
 }
 
+/// How long a copy may wait behind a gap at `location`, which has a previous host.
+Nanoseconds get_gap_timeout(const FaultLog& log, const Location& location) {
+  FaultList faults;
+  log.list_link_faults(location.previous_host.value(), location.host, location.arrival_time,
+                       faults);
+  Nanoseconds timeout = kGapTimeout;
+  for (const Fault& fault : faults) {
+    timeout = std::max(timeout, std::min(fault.round_trip, kMaxGapRoundTrip) * 5 / 4);
+  }
+  return timeout;
+}
+
 std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Copy& copy,
                                                    const Location& location) {
   if (const auto& fault = location.overtaking; fault && was_fenced_for_good(log, copy, location)) {
@@ -416,9 +431,9 @@ std::optional<std::string_view> find_loss_cause_at(const FaultLog& log, const Co
   // Behind a gap in its path's sequence numbers, a frame also waits for its previous hop.
   Interval crash_window = stay;
   if (may_wait_behind_gap(log, location)) {
-    crash_window.end =
-        std::max(stay.end, std::min({find_latest_departure(way.list_faults()),
-                                     arrival.end + kGapTimeout, location.departure_time}));
+    crash_window.end = std::max(stay.end, std::min({find_latest_departure(way.list_faults()),
+                                                    arrival.end + get_gap_timeout(log, location),
+                                                    location.departure_time}));
   }
 
   FaultList local_faults;

@@ -62,6 +62,7 @@ ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplin
       observer_(observer) {
   register_handler(protocol::kRetransmissionRequest, MessageRole::kNotice, repair_receiver_);
   register_handler(protocol::kRetransmissionEnd, MessageRole::kRequest, repair_receiver_);
+  register_handler(protocol::kRepairSegment, MessageRole::kRequest, repair_receiver_);
   register_handler(protocol::kPathFenceRequest, MessageRole::kRequest, fences_);
   register_handler(protocol::kPathFenceReply, MessageRole::kReply, fences_);
   register_handler(protocol::kMappingFenceRequest, MessageRole::kRequest, fences_);

@@ -202,8 +202,11 @@ class Engine {
   RevisionVerifier& get_witnesses();
   LeaseReleases& get_lease_releases();
 
- private:
   class Implementation;
+  /// For the simulation, whose classifier reads the tables directly.
+  Implementation& get_implementation() { return *implementation_; }
+
+ private:
   std::unique_ptr<Implementation> implementation_;
 };
 

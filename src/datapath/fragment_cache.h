@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -20,6 +22,9 @@ class FragmentCache {
   static constexpr size_t kDatagramCount = 64;
   /// Beside those newest datagrams, older ones stay until their last fragment, up to this count.
   static constexpr size_t kOlderDatagramCount = 64;
+  /// Further unfinished datagrams overflow into memory that all VMs share. It has an entry for each
+  /// IPv4 identification, beyond which no receiver can reassemble those of two addresses.
+  static constexpr size_t kOverflowCount = 65536;
   /// Linux gives up the reassembly of a datagram after 30 s for IPv4, and after 60 s for IPv6.
   static constexpr protocol::Duration kLifetime = std::chrono::seconds(60);
 
@@ -32,7 +37,7 @@ class FragmentCache {
     bool has_last_fragment = false;
   };
 
-  /// Oldest first.
+  /// Oldest first, and without the overflow.
   std::span<const Datagram> get_datagrams(VmKey source) const;
   /// For a datagram whose first fragment another host or process has sent.
   void add_datagram(VmKey source, Datagram datagram, protocol::Time now);
@@ -43,17 +48,32 @@ class FragmentCache {
   void restore(const state::Engine& saved, protocol::Time now);
 
  private:
+  struct OverflowEntry {
+    uint32_t flow_hash;
+    /// Source::removed_count once the entry is the first of Source::overflow_keys.
+    uint32_t position;
+  };
   struct Source {
     /// The newest comes last.
     std::vector<Datagram> datagrams;
     protocol::Time used_at;
+    /// By datagram key.
+    absl::flat_hash_map<uint64_t, OverflowEntry> overflow;
+    /// Oldest first. A key stays here after its entry has been removed or replaced.
+    std::deque<uint64_t> overflow_keys;
+    uint32_t removed_count = 0;
   };
 
   /// Also marks it as used.
   Source& get_source(VmKey key, protocol::Time now);
+  void add_overflow(Source& source, const Datagram& datagram);
+  /// Removes the oldest entries of the VM that has the most.
+  void shrink_overflow();
 
   CrashLog* crash_log_;
   absl::btree_map<VmKey, Source> sources_;
+  /// The sum of the sizes of Source::overflow_keys.
+  size_t overflow_count_ = 0;
   protocol::Time expiry_at_ = protocol::kDistantPast;
 };
 

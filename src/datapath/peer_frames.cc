@@ -362,7 +362,7 @@ void Peer::on_repair_request(paths::Retransmission request) {
     schedule_now();
   } else {
     request.set_is_refused(true);
-    RepairSender::send_end_message(transmitter_, address_, std::move(request));
+    RepairSender::send_end_message(transmitter_, session_, address_, std::move(request));
   }
 }
 

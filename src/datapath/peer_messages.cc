@@ -58,8 +58,6 @@ void Peer::send_request(const wire::ControlMessage& request) {
   if (message.type == protocol::kPathFenceRequest && repair_sender_ != nullptr) {
     auto fence = protocol::parse_payload<paths::FenceRequest>(message);
     fence.set_stream_id(repair_sender_->get_stream_id());
-    fence.set_repeatable_paths(fence.paths() & ~get_unrepeatable_paths() &
-                               ~repair_sender_->get_overtaken_paths());
     protocol::set_payload(message, fence);
   }
   if (message.type == protocol::kPathFenceRequest ||

@@ -46,6 +46,34 @@ TEST_F(FragmentCacheTest, FinishedDatagramsDisplaceNoUnfinishedOne) {
   EXPECT_EQ(cache_.get_datagrams(kSource).size(), 128);
 }
 
+TEST_F(FragmentCacheTest, EveryIdentificationCanBeUnfinishedAtOnceAndAcrossAHandover) {
+  for (uint32_t key = 1; key <= 65536; ++key) {
+    send_first_fragment(key);
+  }
+  state::Engine saved;
+  cache_.save(saved, {});
+  cache_ = FragmentCache(nullptr);
+  cache_.restore(saved, {});
+  for (uint32_t key = 1; key <= 65536; ++key) {
+    ASSERT_EQ(send_later_fragment(key), key);
+  }
+}
+
+TEST_F(FragmentCacheTest, AFloodOfUnfinishedDatagramsDisplacesOnlyItsOwn) {
+  for (uint32_t key = 1; key <= 1000; ++key) {
+    send_first_fragment(key);
+  }
+  constexpr VmKey kFloodingSource = {200, 2};
+  for (uint32_t key = 1; key <= 3 * FragmentCache::kOverflowCount; ++key) {
+    cache_.add_datagram(kFloodingSource, {key, key}, {});
+  }
+  EXPECT_EQ(send_later_fragment(1), 1);
+  EXPECT_EQ(cache_.get_flow_hash(
+                kFloodingSource,
+                {.hash = 0, .ecn = 0, .part = Part::kLaterFragment, .datagram_key = 1}, {}),
+            0);
+}
+
 TEST_F(FragmentCacheTest, AFragmentMayFollowTheLastOneWithin64Datagrams) {
   for (uint32_t key = 1; key <= 200; ++key) {
     send_first_fragment(key);

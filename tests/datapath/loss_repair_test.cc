@@ -124,6 +124,40 @@ TEST_F(LossRepairTest, PathThatDiesWithAnOpenGapLosesNoFrame) {
   }
 }
 
+TEST_F(LossRepairTest, GapOfADeadPathIsFilledOverAnotherRouteDespiteALostSegment) {
+  send_frame(1400);
+  fleet.advance(100ms);
+  forward_link.filter = [](const Datagram&) { return false; };
+  send_frame(1400);
+  forward_link.filter = nullptr;
+  send_frame();
+  int segment_count = 0;
+  forward_link.filter = [&](const Datagram& datagram) {
+    const std::optional<wire::ControlMessage> message = datagram.decode_message();
+    return datagram.format != kGeneve &&
+           (!message || message->type != protocol::kRepairSegment || ++segment_count != 2);
+  };
+  fleet.advance(400ms);
+  EXPECT_EQ(receiver.received_frames, sent_frames);
+  EXPECT_GE(segment_count, 4);
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropFenced), 0);
+}
+
+TEST_F(LossRepairTest, FrameBehindAGapSurvivesAFenceRequestWhoseSenderFallsSilent) {
+  send_dropped_frame();
+  sent_frames.pop_back();
+  send_frame();
+  bool is_silent = false;
+  forward_link.filter = [&](const Datagram& datagram) {
+    const std::optional<wire::ControlMessage> message = datagram.decode_message();
+    return datagram.format != kGeneve && message && message->type != protocol::kRepairSegment &&
+           !std::exchange(is_silent, is_silent || message->type == protocol::kPathFenceRequest);
+  };
+  fleet.advance(1s);
+  ASSERT_TRUE(is_silent);
+  EXPECT_EQ(receiver.received_frames, sent_frames);
+}
+
 TEST_F(LossRepairTest, TurningItOffWhileAGapIsOpenKeepsTheOrder) {
   for (const bool is_frame_held : {true, false}) {
     set_loss_repair(true);

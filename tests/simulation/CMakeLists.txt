@@ -18,6 +18,11 @@ function(add_simulation_test name)
   set_tests_properties(simulation_${name} PROPERTIES LABELS simulation PROCESSORS 2 TIMEOUT 900)
 endfunction()
 
+function(add_extended_simulation_test name)
+  add_test(NAME simulation_${name} CONFIGURATIONS Extended COMMAND overlay-simulation --jobs 2 ${ARGN})
+  set_tests_properties(simulation_${name} PROPERTIES LABELS simulation PROCESSORS 2 TIMEOUT 900)
+endfunction()
+
 add_simulation_test(seeds --count 800)
 add_simulation_test(moves --count 600 --faults stage,move,stall,delay,mtu)
 add_simulation_test(edits --count 300
@@ -36,6 +41,12 @@ add_simulation_test(informed_old_host --seed 704203 --faults
 add_simulation_test(receipts_after_handover --seed 197 --faults filter)
 add_simulation_test(adopted_hosts --count 300 --share-kernel-port
   --faults stage,adopt,unmanage,filter,busy-filter,delay)
+# Classifiers send and deliver the frames. They keep no receipts, which a falling MTU needs.
+add_simulation_test(fast_path --count 150 --fast-path --exclude-faults mtu,mtu-dip)
+# A restarted receiver's receipts lack what its classifier has delivered.
+add_simulation_test(fast_path_receipts --seed 1042 --fast-path --exclude-faults mtu,mtu-dip)
+# A frame has overtaken others in a kernel, so that an earlier report has counted it.
+add_simulation_test(fast_path_overtaking --seed 960 --fast-path --exclude-faults mtu,mtu-dip)
 # A filtered path has frames without copies, which are older than a packet's lifetime.
 add_simulation_test(old_frames_without_copies --seed 7116177)
 # A peer resumes from a pause while another is slow, and an outage then drops a frame for it.
@@ -57,6 +68,18 @@ add_simulation_test(mappings --count 300 --faults worker-change,mtu)
 add_simulation_test(determinism --count 40 --check-determinism)
 # Of the frames that an outage drops, only those around the receiver's reboot may be lost.
 add_simulation_test(outages_beside_reboots --count 300 --check-resend --faults power-loss,partition)
+# Without a reboot, nothing excuses them. These faults reboot a host.
+set(reboot_faults power-loss,other-build,stale-disk,empty-disk,unread-grant,worker-change)
+add_simulation_test(required_resend --count 300 --require-resend --exclude-faults ${reboot_faults})
+# That excuse is needed: a rebooted receiver cannot tell which frames it had delivered.
+add_simulation_test(outage_loss_at_reboot --require-resend --expect "P6 lost" --count 5000
+  --faults power-loss,partition)
+foreach(network_count 0 2)
+  add_extended_simulation_test(all_faults_resend_${network_count}
+    --count 5000 --check-resend --loss-repair ${network_count})
+  add_extended_simulation_test(required_resend_${network_count}
+    --count 5000 --require-resend --loss-repair ${network_count} --exclude-faults ${reboot_faults})
+endforeach()
 # The end of a run adopts the unmanaged hosts, while a filter may still drop their VXLAN.
 add_simulation_test(adoption_beside_filter --count 300 --faults filter)
 
@@ -65,6 +88,10 @@ add_simulation_test(fence_before_first_delivery --seed 71035649)
 # A fence meets frames behind a gap: journal/bugs/fence-discards-held-frames.md.
 foreach(seed 71008556 71016568 71045411 71046167 71046527 80000608)
   add_simulation_test(fence_keeps_held_frames_${seed} --seed ${seed})
+endforeach()
+# A path dies behind a gap, and its sender then crashes or is cut off: journal/path-counts.md.
+foreach(seed 85021916 85022170 85036885 85042537 85042972)
+  add_simulation_test(held_frames_outlast_sender_${seed} --seed ${seed})
 endforeach()
 # A receiver crashes while the streams of two of the sender's processes alternate.
 add_simulation_test(crash_between_streams --seed 84008687)
@@ -113,15 +140,6 @@ add_safeguard_test(grant-pruning "P6 lost" --faults move,cold-move)
 add_safeguard_test(rename-keeps-placement "P6 lost" --faults move,rename,delay)
 add_safeguard_test(removal-release "P3 reordered" --faults move,remove,re-add,pause)
 # The same seeds must pass with that safeguard, or its absence would not be the cause.
-add_test(NAME simulation_with_removal-release CONFIGURATIONS Extended
-  COMMAND overlay-simulation --jobs 2 --count 5000 --faults move,remove,re-add,pause)
-set_tests_properties(simulation_with_removal-release PROPERTIES
-  LABELS simulation PROCESSORS 2 TIMEOUT 900)
+add_extended_simulation_test(with_removal-release --count 5000 --faults move,remove,re-add,pause)
 add_simulation_test(default_resend_without_lane-pause --disable lane-pause --expect "P6 lost"
   --count 200 --check-resend --loss-repair 0 --faults stage,partition)
-
-# Expected failures: see journal/path-counts.md.
-foreach(seed 85021916 85022170)
-  add_simulation_test(open_loss_${seed} --seed ${seed})
-  set_tests_properties(simulation_open_loss_${seed} PROPERTIES PASS_REGULAR_EXPRESSION "seed ${seed}: P6 ")
-endforeach()

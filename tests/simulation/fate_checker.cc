@@ -134,9 +134,18 @@ class FateChecker {
   bool is_delivered_instead_of_signal(const FrameRecord& frame,
                                       const FrameRecord::Copy& copy) const {
     const rule::Copy signal = make_signal(frame, copy.vm);
-    return frame.size_loss &&
-           is_on_way(signal, frame.size_loss->destination, frame.size_loss->time.count()) &&
-           rule::get_lateness(log_, signal, copy.delivered_at.value().count()) <= 0;
+    if (!frame.size_loss ||
+        !is_on_way(signal, frame.size_loss->destination, frame.size_loss->time.count())) {
+      return false;
+    }
+    // Its receiver's stall does not stop a signal's clock, so the last hop is judged as a frame's.
+    const rule::Nanoseconds delivered_at = copy.delivered_at.value().count();
+    rule::Copy last_hop = make_copy(frame, copy.vm);
+    last_hop.send_time = frame.visits.back().location.arrival_time;
+    return rule::get_lateness(log_, signal, delivered_at) <= 0 ||
+           (last_hop.send_time.end <= delivered_at &&
+            rule::get_lateness(log_, signal, last_hop.send_time.end) <= 0 &&
+            rule::get_lateness(log_, last_hop, delivered_at) <= 0);
   }
 
   bool has_working_path(const FrameRecord& frame) {
@@ -172,10 +181,15 @@ class FateChecker {
         return cause;
       }
     }
+    if (world_.requires_resend) {
+      return std::nullopt;
+    }
     if (has_receiver_lost_crash_log(copy, drop)) {
       return "excused: receiver lost its last frames";
     }
-    return has_gap_timed_out(copy, drop) ? Cause("excused: silent sender of a gap") : std::nullopt;
+    return drop.is_repairable && has_gap_timed_out(copy, drop)
+               ? Cause("excused: silent sender of a gap")
+               : std::nullopt;
   }
 
   /// True if that loss came before the copy was due, or the pair had not recovered from it.

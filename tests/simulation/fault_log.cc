@@ -45,9 +45,14 @@ Faults collect_guest_faults(const History& history, int vm) {
 Duration get_one_way_time(World& world, int source, int destination) {
   // A packet may be read by one worker and handled by another.
   const Duration poll_time = 2 * world.fleet.hosts[destination].max_poll_latency;
+  const auto get_kernel_time = [&](int host) {
+    const Classifier* classifier = world.hosts[host]->get_classifier();
+    return classifier != nullptr ? classifier->get_max_delay() : Duration{};
+  };
   return source == destination
-             ? poll_time
-             : poll_time + world.underlay.get_link(source, destination).get_max_base_delay();
+             ? poll_time + get_kernel_time(source)
+             : poll_time + get_kernel_time(source) + get_kernel_time(destination) +
+                   world.underlay.get_link(source, destination).get_max_base_delay();
 }
 
 /// A filtered VXLAN path is not fenced while the receiver's kernel may have delivered its frames.

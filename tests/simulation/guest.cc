@@ -83,8 +83,12 @@ void Guest::send_frames(int flow, int frame_count, Duration interval) {
       world_.delivery_checker.has_free_id()) {
     const size_t packet_size = draw_packet_size(flow);
     const FrameId id = world_.delivery_checker.add_frame(flow, packet_size);
-    transmit_queue.push_back(build_test_frame(world_.fleet, flow, id, packet_size));
-    world_.hosts[get_host()]->on_guest_frame(vm_);
+    Buffer frame = build_test_frame(world_.fleet, flow, id, packet_size);
+    Host& host = *world_.hosts[get_host()];
+    if (host.get_classifier() == nullptr || !host.get_classifier()->send_frame(flow, frame)) {
+      transmit_queue.push_back(std::move(frame));
+      host.on_guest_frame(vm_);
+    }
   }
   if (frame_count > 1) {
     world_.scheduler.run_after(interval,
@@ -113,7 +117,9 @@ size_t Guest::draw_packet_size(int flow) {
 
 bool GuestPort::has_frames() const {
   const Guest& guest = *world_.guests[vm_];
-  return guest.get_host() == host_ && !guest.transmit_queue.empty();
+  const Classifier* classifier = world_.hosts[host_]->get_classifier();
+  return guest.get_host() == host_ && !guest.transmit_queue.empty() &&
+         (classifier == nullptr || !classifier->has_unsent_frames(vm_));
 }
 
 size_t GuestPort::receive(std::span<wire::Bytes> frames) {

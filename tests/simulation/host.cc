@@ -142,6 +142,9 @@ std::vector<std::shared_ptr<Worker>> Host::create_workers(wire::FormatSet build_
   for (uint32_t index = 0; index < sockets_.size(); ++index) {
     Worker& worker = *workers.emplace_back(
         std::make_shared<Worker>(world_, *this, index, build_formats, *sockets_[index]));
+    if (classifier_) {
+      classifier_->attach_worker(index, worker.get_pipeline());
+    }
     worker.get_engine().apply_tables(snapshot);
     worker.update_ports(state_->get_tables());
   }
@@ -154,6 +157,9 @@ void Host::kill_process() {
   ++process_id_;
   unmanaged_host_.reset();
   start_check_.reset();
+  if (classifier_) {
+    classifier_->detach_workers();
+  }
   workers_.clear();
   state_.reset();
   status_.Clear();
@@ -197,6 +203,9 @@ void Host::lose_power() {
     }
   }
   clock_.reboot();
+  if (classifier_) {
+    classifier_->reset();
+  }
   recorded_open_formats_.reset();
   state_copy_.reset();
   runtime_record_ = std::make_shared<protocol::RuntimeRecord>();
@@ -326,6 +335,11 @@ void Host::on_guest_frame(int vm) {
   } else if (!workers_.empty()) {
     workers_[get_polling_worker(vm)]->wake();
   }
+}
+
+bool Host::has_unread_frames(int vm) const {
+  return std::ranges::any_of(sockets_,
+                             [&](const auto& sockets) { return sockets->has_frames(vm); });
 }
 
 void Host::on_guest_state_changed(int vm) {

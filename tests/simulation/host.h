@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "daemon/membership/host_state.h"
+#include "tests/simulation/classifier.h"
 #include "tests/simulation/start_check_driver.h"
 #include "tests/simulation/unmanaged_host.h"
 #include "tests/simulation/worker.h"
@@ -40,6 +41,12 @@ class Host {
   bool receive_starting_packet(Packet& packet);
   void receive_icmp_error(datapath::UplinkError::Kind kind, const Packet& packet);
   void on_guest_frame(int vm);
+  /// Gives the host a fast path. Call before its first process starts.
+  void add_classifier() { classifier_ = std::make_unique<Classifier>(world_, *this); }
+  /// Null without a fast path.
+  Classifier* get_classifier() { return classifier_.get(); }
+  /// True if a socket holds a tenant frame for `vm`.
+  bool has_unread_frames(int vm) const;
   void on_guest_state_changed(int vm);
   void on_controller_message(const schema::ControllerMessage& message);
   /// Empty unless a process runs and can open a stream.
@@ -111,6 +118,7 @@ class Host {
   Instant booted_at_ = kLongAgo;
   std::vector<std::unique_ptr<Sockets>> sockets_;
   std::unique_ptr<UnmanagedHost> unmanaged_host_;
+  std::unique_ptr<Classifier> classifier_;
 
   uint64_t process_id_ = 0;
   wire::FormatSet build_formats_ = wire::to_set(wire::kVxlan);

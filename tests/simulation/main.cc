@@ -111,17 +111,25 @@ int run_program(int argument_count, char** argument_values) {
   app.add_option("--faults", arguments.options.fault_names, "Draw only from these faults")
       ->delimiter(',')
       ->check(CLI::IsMember(fault_names));
+  app.add_option("--exclude-faults", arguments.options.excluded_fault_names,
+                 "Never draw these faults")
+      ->delimiter(',')
+      ->check(CLI::IsMember(fault_names));
   app.add_option("--disable", disabled_safeguards, "Safeguards to disable")
       ->check(CLI::IsMember(safeguards));
   app.add_option("--expect", arguments.expected_violation,
                  "Succeed at the first violation whose kind starts with this text");
   app.add_flag("--share-kernel-port", arguments.options.shares_kernel_port,
                "Configure the engines as on adopted hosts");
+  app.add_flag("--fast-path", arguments.options.has_fast_path,
+               "Give most hosts a classifier that sends and delivers frames");
   app.add_option("--loss-repair", arguments.options.loss_repair_network_count,
                  "How many networks have loss_repair")
       ->check(CLI::Range(0, 2));
   app.add_flag("--check-resend", arguments.options.checks_resend,
                "Require that what an outage or a dead path has dropped is sent again");
+  app.add_flag("--require-resend", arguments.options.requires_resend,
+               "Require a resend also after a receiver's reboot or a gap's timeout");
   app.add_flag("--trace", arguments.options.is_tracing, "Print every event");
   app.add_flag("--check-determinism", arguments.checks_determinism,
                "Run each seed twice and compare the runs");

@@ -16,7 +16,8 @@ constexpr Duration kRolloutTimeout = kMaxFaultDuration + 60s;
 
 /// Each seed uses a few kinds of fault, because rare interactions show only when the other kinds
 /// leave them alone. Stage changes are usually among them.
-std::vector<Fault> select_faults(Random& random, const std::vector<std::string>& allowed_names) {
+std::vector<Fault> select_faults(Random& random, const RunOptions& options) {
+  const std::vector<std::string>& allowed_names = options.fault_names;
   const double share = allowed_names.empty() ? random.draw_choice({0.1, 0.2, 0.5}) : 0.8;
   std::vector<Fault> faults;
   for (const Fault& fault : get_faults()) {
@@ -25,7 +26,8 @@ std::vector<Fault> select_faults(Random& random, const std::vector<std::string>&
     if (!fault.is_default && (allowed_names.empty() || !is_allowed)) {
       continue;
     }
-    if (random.draw_chance(fault.name == "stage" ? 0.7 : share) && is_allowed) {
+    if (random.draw_chance(fault.name == "stage" ? 0.7 : share) && is_allowed &&
+        std::ranges::count(options.excluded_fault_names, fault.name) == 0) {
       faults.push_back(fault);
     }
   }
@@ -135,12 +137,19 @@ void stop_traffic(World& world) {
 
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
   protocol::disabled_safeguards = options.disabled_safeguards;
+  const bool checks_resend = options.checks_resend || options.requires_resend;
   World world(seed, options.is_tracing,
-              options.loss_repair_network_count.value_or(options.checks_resend ? 2 : seed % 3));
+              options.loss_repair_network_count.value_or(checks_resend ? 2 : seed % 3));
   world.shares_kernel_port = options.shares_kernel_port;
-  world.checks_resend = options.checks_resend;
+  world.checks_resend = checks_resend;
+  world.requires_resend = options.requires_resend;
+  for (const auto& host : world.hosts) {
+    if (options.has_fast_path && !host->is_unmanaged() && world.scheduler.random.draw_chance(0.8)) {
+      host->add_classifier();
+    }
+  }
   RunResult result = {};
-  std::vector<Fault> faults = select_faults(world.scheduler.random, options.fault_names);
+  std::vector<Fault> faults = select_faults(world.scheduler.random, options);
   for (const Fault& fault : faults) {
     result.fault_names += fmt::format(" {}", fault.name);
   }

@@ -17,6 +17,16 @@ bool Sockets::is_readable() const {
   return !queued_errors_.empty() || !is_backlog_read(arrival_count_);
 }
 
+bool Sockets::has_frames(int vm) const {
+  const auto is_for_vm = [&](const QueuedPacket& queued) {
+    const std::optional<FrameId>& id = queued.packet.frame_id;
+    return id &&
+           world_.fleet.flows[world_.delivery_checker.get_frames()[*id].flow].destination_vm == vm;
+  };
+  return std::ranges::any_of(
+      queues_, [&](const auto& queue) { return std::ranges::any_of(queue, is_for_vm); });
+}
+
 std::vector<Packet> Sockets::close_socket(wire::Format format) {
   std::vector<Packet> packets;
   for (QueuedPacket& queued : std::exchange(queues_[format], {})) {

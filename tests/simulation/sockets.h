@@ -17,6 +17,8 @@ class Sockets final : public datapath::Uplink {
   void add_packet(Packet packet);
   void add_error(datapath::UplinkError::Kind kind, Packet packet);
   bool is_readable() const;
+  /// True if a queue holds a unicast frame for `vm`.
+  bool has_frames(int vm) const;
   /// Returns the packets that the socket still held.
   std::vector<Packet> close_socket(wire::Format format);
 

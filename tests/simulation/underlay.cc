@@ -26,8 +26,9 @@ bool decode_packet(const Packet& packet, wire::TunnelHeader& header) {
 
 std::string get_type_name(wire::MessageType type) {
   static const std::map<int, std::string> kNames = {
-      {0, "lease"},    {2, "marker"},   {4, "fence"}, {8, "notice"},      {10, "receipts"},
-      {16, "witness"}, {18, "release"}, {32, "move"}, {64, "path-fence"}, {66, "mapping-fence"}};
+      {0, "lease"},    {2, "marker"},   {4, "fence"},   {8, "notice"},      {10, "receipts"},
+      {16, "witness"}, {18, "release"}, {32, "move"},   {64, "path-fence"}, {66, "mapping-fence"},
+      {68, "gap"},     {70, "gap-end"}, {72, "segment"}};
   const auto entry = kNames.find(static_cast<int>(type) & ~1);
   return entry == kNames.end() ? "other" : entry->second;
 }
@@ -243,7 +244,8 @@ void Underlay::deliver_packet(Packet packet) {
     world_.delivery_checker.excuse_packet(packet, "excused: delay");
     return;
   }
-  if (host.receive_starting_packet(packet)) {
+  if ((host.get_classifier() != nullptr && host.get_classifier()->receive_packet(packet)) ||
+      host.receive_starting_packet(packet)) {
     return;
   }
   if (is_bound) {

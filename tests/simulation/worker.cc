@@ -1,5 +1,6 @@
 #include "tests/simulation/worker.h"
 
+#include "datapath/engine_implementation.h"
 #include "tests/simulation/world.h"
 
 namespace overlay::simulation {
@@ -9,15 +10,17 @@ constexpr int kMaxOverduePollCount = 1000;
 
 datapath::EngineConfig make_engine_config(World& world, int host, uint32_t worker,
                                           wire::FormatSet build_formats) {
-  datapath::EngineConfig config = {.address = get_host_address(host),
-                                   .underlay_mtu = world.fleet.underlay_mtu,
-                                   .control_keys = {kControlKey},
-                                   .incarnation = world.scheduler.random.draw_bits(),
-                                   .worker_index = worker,
-                                   .worker_count = world.fleet.hosts[host].worker_count,
-                                   .shared_state = world.hosts[host]->get_shared_state(),
-                                   .runtime_record = world.hosts[host]->get_runtime_record(),
-                                   .shares_kernel_port = world.shares_kernel_port};
+  datapath::EngineConfig config = {
+      .address = get_host_address(host),
+      .underlay_mtu = world.fleet.underlay_mtu,
+      .control_keys = {kControlKey},
+      .incarnation = world.scheduler.random.draw_bits(),
+      .worker_index = worker,
+      .worker_count = world.fleet.hosts[host].worker_count,
+      .shared_state = world.hosts[host]->get_shared_state(),
+      .runtime_record = world.hosts[host]->get_runtime_record(),
+      .shares_kernel_port =
+          world.shares_kernel_port || world.hosts[host]->get_classifier() != nullptr};
   config.crash_log = world.hosts[host]->get_crash_log(worker);
   for (wire::Format format : wire::kFormats) {
     config.codecs[format] = wire::has_format(build_formats, format) ? kAllCodecs[format] : nullptr;
@@ -35,6 +38,19 @@ Worker::Worker(World& world, Host& host, uint32_t index, wire::FormatSet build_f
       sockets_(sockets),
       engine_(make_engine_config(world, host.get_index(), index, build_formats), host.get_clock(),
               sockets, *this) {}
+
+datapath::Pipeline& Worker::get_pipeline() { return engine_.get_implementation().pipeline; }
+
+bool Worker::has_unsent_frames(int vm) {
+  const auto entry = attachments_.find(vm);
+  return entry == attachments_.end() || engine_.has_unsent_frames(entry->second.id);
+}
+
+void Worker::collect_records() {
+  engine_.get_implementation().begin_operation().context.send_offload->collect_packets();
+  engine_.get_implementation().complete_operation();
+  wake();
+}
 
 void Worker::update_ports(const daemon::TableSet& tables) {
   const wire::Ipv4Address address = get_host_address(host_.get_index());

@@ -9,6 +9,10 @@
 #include "tests/simulation/host_clock.h"
 #include "tests/simulation/sockets.h"
 
+namespace overlay::datapath {
+class Pipeline;
+}
+
 namespace overlay::simulation {
 
 class Host;
@@ -18,6 +22,11 @@ class Worker final : public datapath::EngineObserver, public std::enable_shared_
   Worker(World& world, Host& host, uint32_t index, wire::FormatSet build_formats, Sockets& sockets);
 
   datapath::Engine& get_engine() { return engine_; }
+  datapath::Pipeline& get_pipeline();
+  /// True if the engine has read frames of `vm` that it has not forwarded.
+  bool has_unsent_frames(int vm);
+  /// Reads the classifier's records of sent packets.
+  void collect_records();
   /// Attaches the ports that `tables` place on this host and detaches the others.
   void update_ports(const daemon::TableSet& tables);
   void update_guest_state(int vm);

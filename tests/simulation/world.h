@@ -33,6 +33,7 @@ struct World {
   /// See RunOptions.
   bool shares_kernel_port = false;
   bool checks_resend = false;
+  bool requires_resend = false;
   /// When the last faults started a long, busy flow.
   std::deque<Instant> busy_flow_times;
 };

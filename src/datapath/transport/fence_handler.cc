@@ -128,10 +128,10 @@ void FenceHandler::answer_request(Peer& peer, const wire::ControlMessage& reques
     fenced_frames_.on_fence_request(peer, request);
     fence_earlier_mappings(peer, request);
   } else {
-    const protocol::PathSet active_paths = repair_receiver_.abandon_silent_gaps(
-        peer, request.worker, protocol::parse_payload<paths::FenceRequest>(request));
+    const protocol::PathSet holding_paths = repair_receiver_.abandon_orphaned_gaps(
+        peer.get_address(), request.worker, protocol::parse_payload<paths::FenceRequest>(request));
     fenced_frames_.on_fence_request(peer, request);
-    fence_paths(peer, request, active_paths);
+    fence_paths(peer, request, holding_paths);
   }
 }
 

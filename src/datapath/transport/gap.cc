@@ -93,10 +93,6 @@ size_t Gap::synchronize(uint32_t first_unrepeated, uint32_t first_undelivered) {
   return count;
 }
 
-bool Gap::has_overtaken_packets() const {
-  return std::ranges::any_of(held_, [&](const auto& entry) { return is_overtaken(entry.second); });
-}
-
 std::vector<Gap::Packet> Gap::take_ready_packets() {
   for (Packet& packet : ready_) {
     byte_count_ -= packet.payload.size();

@@ -58,8 +58,8 @@ class Gap {
   bool has_network(uint32_t vni) const { return vnis_.contains(vni); }
   /// A frame without a number has been delivered before the packets that are here now.
   void on_overtaking_frame() { ++overtaking_count_; }
-  bool has_overtaken_packets() const;
-  /// Such a packet has the role wire::FrameRole::kOvertakenRepair in the result.
+  /// A packet that such a frame has overtaken has the role wire::FrameRole::kOvertakenRepair in the
+  /// result.
   std::vector<Packet> take_ready_packets();
 
   /// Lists the missing frames from `number` on. With `may_extend`, the sender may add further ones.

@@ -28,6 +28,7 @@ OffloadedPaths::OffloadedPaths(ReceiveOffload* offload, protocol::InboundPeer& p
         offload->read_deliveries(peer.get_address(), worker_index, path);
     const bool is_new = worker_->paths.is_after_last_frame(path, deliveries.last_delivered_at, now);
     worker_->offload->frame_counts[path] = deliveries.frame_count - (is_new ? 1 : 0);
+    worker_->receipts.mark_incomplete(std::min(deliveries.last_delivered_at, now));
     if (is_new) {
       // The frames since the previous process's last report are not known either.
       worker_->paths.invalidate_count(path);

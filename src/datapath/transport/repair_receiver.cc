@@ -1,5 +1,7 @@
 #include "datapath/transport/repair_receiver.h"
 
+#include "wire/directed_copy.h"
+
 namespace overlay::datapath {
 namespace {
 
@@ -13,8 +15,6 @@ using wire::kNoStreamId;
 
 constexpr size_t kMaxHeldBytes = size_t{16} << 20;
 constexpr Duration kMinGapTimeout = 500ms;
-/// A sender fences a dead path within kMinGapTimeout or this many round trips.
-constexpr int kFenceRoundTripCount = 10;
 /// From this round trip on, a further loss in a gap could time out if its request had to follow the
 /// answer for the first. The losses within kFurtherRequestDelay share one request.
 constexpr Duration kMinDistantRoundTrip = 100ms;
@@ -82,6 +82,7 @@ RepairReceiver::OpenGap& RepairReceiver::open_gap(const PathKey& key) {
   open.request_at = protocol::kDistantPast;
   open.request_count = 0;
   open.answered_until.reset();
+  open.segments.clear();
   return open;
 }
 
@@ -269,6 +270,13 @@ void RepairReceiver::complete_lease_reply(Peer& peer, const wire::ControlMessage
 
 void RepairReceiver::on_message(Peer& peer, const InboundPacket& packet,
                                 const wire::ControlMessage& message) {
+  if (message.type == protocol::kRepairSegment) {
+    const auto segment = protocol::parse_payload<paths::RepairSegment>(message);
+    if (segment.path() < protocol::kPathCount) {
+      on_segment(peer, PathKey::from_path(packet, segment.path()), segment);
+    }
+    return;
+  }
   auto payload = protocol::parse_payload<paths::Retransmission>(message);
   if (message.type == protocol::kRetransmissionRequest) {
     if (payload.path() < protocol::kPathCount &&
@@ -276,7 +284,11 @@ void RepairReceiver::on_message(Peer& peer, const InboundPacket& packet,
       peer.on_repair_request(std::move(payload));
     }
   } else if (!payload.is_notice()) {
-    on_end_message(PathKey::from_packet(packet), payload);
+    const bool is_rerouted =
+        payload.silent_request_count() != 0 && payload.path() < protocol::kPathCount;
+    on_end_message(
+        is_rerouted ? PathKey::from_path(packet, payload.path()) : PathKey::from_packet(packet),
+        payload);
   } else if (wire::is_lane_port(packet.source_port) && wire::has_sequence_option(packet.format) &&
              payload.stream_id() != kNoStreamId) {
     InboundPacket notice = packet;
@@ -295,6 +307,7 @@ void RepairReceiver::on_end_message(const PathKey& key, const paths::Retransmiss
   }
   Gap& gap = open->gap;
   deadline_ = context_.now;
+  open->last_arrival = end.silent_request_count() == 0 ? context_.now : open->last_arrival;
   if (end.is_unsynchronized() && !end.is_refused()) {
     context_.counters[kDuplicates] += gap.synchronize(end.first_number(), end.end_number());
   } else if (end.is_refused()) {
@@ -314,6 +327,44 @@ void RepairReceiver::on_end_message(const PathKey& key, const paths::Retransmiss
   open->request_count = 0;
 }
 
+void RepairReceiver::on_segment(Peer& peer, const PathKey& key,
+                                const paths::RepairSegment& segment) {
+  OpenGap* open = find_gap(key);
+  const wire::Codec* codec = context_.config.codecs[key.format];
+  if (open == nullptr || open->gap.get_stream_id() != segment.stream_id() || codec == nullptr ||
+      segment.packet_size() > sizeof(PrebuiltHeader::bytes) + wire::kMaxDirectedCopySize) {
+    return;
+  }
+  if (segment.offset() == 0) {
+    open->segments.clear();
+    open->segmented_number = segment.number();
+  }
+  if (segment.number() != open->segmented_number || segment.offset() != open->segments.size() ||
+      segment.offset() + segment.data().size() > segment.packet_size()) {
+    return;
+  }
+  open->segments.insert(open->segments.end(), segment.data().begin(), segment.data().end());
+  if (open->segments.size() < segment.packet_size()) {
+    return;
+  }
+  const std::vector<uint8_t> payload = std::exchange(open->segments, {});
+  wire::TunnelHeader header = {};
+  if (codec->decode_header(payload, header) != wire::DecodeResult::kOk || header.is_control ||
+      wire::load_sequence_number(header).stream_id != segment.stream_id()) {
+    ++context_.counters[kDropControlInvalid];
+    return;
+  }
+  // The path itself has carried nothing.
+  const Time last_arrival = open->last_arrival;
+  admit_numbered_packet(peer,
+                        {.payload = payload,
+                         .source = key.source,
+                         .source_port = key.source_port,
+                         .format = key.format},
+                        header.vni, wire::load_sequence_number(header));
+  open->last_arrival = last_arrival;
+}
+
 void RepairReceiver::abandon_gaps(std::optional<wire::Ipv4Address> source,
                                   wire::FormatSet formats) {
   for (auto& [key, open] : gaps_) {
@@ -324,26 +375,26 @@ void RepairReceiver::abandon_gaps(std::optional<wire::Ipv4Address> source,
   release_packets();
 }
 
-protocol::PathSet RepairReceiver::abandon_silent_gaps(Peer& peer, uint8_t worker_index,
-                                                      const paths::FenceRequest& fence) {
-  protocol::PathSet active_paths = 0;
+protocol::PathSet RepairReceiver::abandon_orphaned_gaps(wire::Ipv4Address source,
+                                                        uint8_t worker_index,
+                                                        const paths::FenceRequest& fence) {
+  protocol::PathSet holding_paths = 0;
   for (auto& [key, open] : gaps_) {
-    if (key.source != peer.get_address() || key.get_worker_index() != worker_index ||
+    if (key.source != source || key.get_worker_index() != worker_index ||
         !protocol::has_path(fence.paths(), key.get_path())) {
       continue;
     }
-    if (context_.now - open.last_arrival <= protocol::kPathTimeout / 2) {
-      active_paths |= protocol::to_path_set(key.get_path());
-    } else if (!protocol::has_path(fence.repeatable_paths(), key.get_path()) ||
-               // Without the path's last frame, the sender cannot tell which ones to repeat.
-               !protocol::has_path(get_worker(peer, key).paths.get_identified_paths(),
-                                   key.get_path()) ||
-               fence.stream_id() != open.gap.get_stream_id() || open.gap.has_overtaken_packets()) {
+    // Release 0.4.0, which has no stream ID, repairs a gap only on its own path.
+    const bool is_fillable =
+        fence.stream_id() != kNoStreamId && fence.stream_id() == open.gap.get_stream_id();
+    if (is_fillable || context_.now - open.last_arrival <= protocol::kPathTimeout / 2) {
+      holding_paths |= protocol::to_path_set(key.get_path());
+    } else {
       open.gap.skip_all();
     }
   }
   release_packets();
-  return active_paths;
+  return holding_paths;
 }
 
 void RepairReceiver::release_packets() {
@@ -394,15 +445,13 @@ void RepairReceiver::deliver_packets(const PathKey& key, std::span<const Gap::Pa
   context_.is_overtaken = false;
 }
 
+Time RepairReceiver::get_silence_time(Peer& peer, const PathKey& key, const OpenGap& open) {
+  return open.last_arrival + get_worker(peer, key).round_trip + protocol::kPathTimeout / 2;
+}
+
 Time RepairReceiver::get_expiry(Peer& peer, const PathKey& key, const OpenGap& open) {
-  const protocol::InboundWorker& worker = get_worker(peer, key);
-  const Duration round_trip = worker.round_trip;
-  Duration timeout = get_gap_timeout(round_trip);
-  // The sender is about to fence a path that has died, and then repeats the missing frames too.
-  if (std::ranges::max(worker.last_request_time) > open.last_arrival + protocol::kPathTimeout) {
-    timeout = std::max(timeout, std::min(kFenceRoundTripCount * round_trip,
-                                         protocol::kMaxPacketLifetime - round_trip));
-  }
+  const Duration round_trip = get_worker(peer, key).round_trip;
+  const Duration timeout = get_gap_timeout(round_trip);
   // After a pause, an answer may be in the uplink's backlog, and further frames not yet requested.
   return std::max(open.gap.get_oldest_time() + timeout,
                   resumed_at_ + std::min(kBacklogReadTime + round_trip, timeout));
@@ -434,12 +483,15 @@ void RepairReceiver::send_requests(Peer& peer, const PathKey& key, OpenGap& open
   const Gap& gap = open.gap;
   if (context_.now >= open.request_at) {
     const unsigned attempt = open.request_count++;
+    const Time silence_time = get_silence_time(peer, key, open);
+    const bool is_silent = context_.now >= silence_time;
+    open.silent_request_count = is_silent ? open.silent_request_count + 1 : 0;
     // Repeated requests may all be answered, so they stay small.
     transmit_request(peer, key, open, gap.list_missing_frames(gap.get_next_number(), attempt == 0),
                      attempt);
     open.request_at = std::min(
-        context_.now + peer.get_session().get_round_trip().get_timeout(attempt / 4, context_.now),
-        get_expiry(peer, key, open));
+        {context_.now + peer.get_session().get_round_trip().get_timeout(attempt / 4, context_.now),
+         is_silent ? protocol::kNever : silence_time, get_expiry(peer, key, open)});
   }
   if (context_.now >= open.further_request_at) {
     open.further_request_at = protocol::kNever;
@@ -457,6 +509,7 @@ void RepairReceiver::transmit_request(Peer& peer, const PathKey& key, const Open
   const protocol::InboundWorker& worker = get_worker(peer, key);
   request.set_path(key.get_path());
   request.set_gap_id(protocol::write_time(open.opened_at));
+  request.set_silent_request_count(open.silent_request_count);
   request.set_count_seed(worker.may_have_lost_stream ? 0 : worker.paths.get_count_seed());
   if (request.stream_id() == kNoStreamId) {
     request.set_digest(worker.paths.get_last_frame(key.get_path()).count);

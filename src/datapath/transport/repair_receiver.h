@@ -16,7 +16,8 @@ namespace overlay::datapath {
 /// the missing frames. Frames without a number pass the held ones, unless they share a network.
 ///
 /// The sender ends each answer with a message on the same path. Frames that are still missing then
-/// are skipped, so one that the path always drops delays the others by one round trip.
+/// are skipped, so one that the path always drops delays the others by one round trip. The
+/// answer for a silent path takes another route, so no fence has to discard a held frame.
 class RepairReceiver final : public MessageHandler {
  public:
   /// Handles at most kBatchSize packets as if they had just arrived.
@@ -36,7 +37,7 @@ class RepairReceiver final : public MessageHandler {
   bool admit_marker(Peer& peer, const InboundPacket& packet, const wire::ControlMessage& marker,
                     bool is_format_open);
 
-  /// Takes protocol::kRetransmissionRequest and kRetransmissionEnd.
+  /// Takes protocol::kRetransmissionRequest, kRetransmissionEnd and kRepairSegment.
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
   /// Adds the acknowledgement of the requester's numbers to `reply`.
@@ -49,11 +50,10 @@ class RepairReceiver final : public MessageHandler {
   /// before anything that requires the uplink's backlog to be delivered.
   void abandon_gaps(std::optional<wire::Ipv4Address> source,
                     wire::FormatSet formats = wire::kAllFormats);
-  /// The same for the paths of `fence` on which nothing has just arrived. Their frames are left to
-  /// the fence instead if the sender will repeat them, behind the missing ones. Returns the other
-  /// paths that have a gap. They work, and must not be fenced while they hold packets.
-  protocol::PathSet abandon_silent_gaps(Peer& peer, uint8_t worker_index,
-                                        const paths::FenceRequest& fence);
+  /// The same for the paths of `fence` whose sender can no longer fill the gap. Returns the other
+  /// paths that have a gap. They must not be fenced while they hold packets.
+  protocol::PathSet abandon_orphaned_gaps(wire::Ipv4Address source, uint8_t worker_index,
+                                          const paths::FenceRequest& fence);
   protocol::Time get_deadline() const { return deadline_; }
   bool has_open_gaps() const { return !gaps_.empty(); }
 
@@ -70,6 +70,13 @@ class RepairReceiver final : public MessageHandler {
 
     static PathKey from_packet(const InboundPacket& packet) {
       return {packet.source, packet.source_port, packet.format};
+    }
+    /// That `path` of the worker that has sent `packet`.
+    static PathKey from_path(const InboundPacket& packet, protocol::PathId path) {
+      return {packet.source,
+              static_cast<uint16_t>(packet.source_port - packet.source_port % wire::kLaneCount +
+                                    protocol::get_port_index(path)),
+              protocol::get_format(path)};
     }
     uint8_t get_port_index() const { return source_port % wire::kLaneCount; }
     uint8_t get_worker_index() const {
@@ -93,6 +100,11 @@ class RepairReceiver final : public MessageHandler {
     /// When to request the frames from `further_number` on, which were lost in the open gap.
     protocol::Time further_request_at = protocol::kNever;
     uint32_t further_number = 0;
+    /// See paths::Retransmission.
+    uint32_t silent_request_count = 0;
+    /// The segments so far of the repair with `segmented_number`.
+    std::vector<uint8_t> segments;
+    uint32_t segmented_number = 0;
   };
 
   protocol::InboundWorker& get_worker(Peer& peer, const PathKey& key) {
@@ -115,7 +127,10 @@ class RepairReceiver final : public MessageHandler {
   /// True if the uplink has just dropped packets. It can take a system call.
   bool check_overflow();
   void on_end_message(const PathKey& key, const paths::Retransmission& end);
+  void on_segment(Peer& peer, const PathKey& key, const paths::RepairSegment& segment);
 
+  /// When the path counts as silent, unless a packet arrives on it.
+  protocol::Time get_silence_time(Peer& peer, const PathKey& key, const OpenGap& open);
   /// When a gap that holds packets is skipped.
   protocol::Time get_expiry(Peer& peer, const PathKey& key, const OpenGap& open);
   void release_packets();

@@ -27,6 +27,8 @@ constexpr Duration kPacingInterval = 200us;
 constexpr uint32_t kMaxBoundaryDistance = 1 << 24;
 /// More copies would prolong the pause of a handover.
 constexpr size_t kMaxSavedBytes = size_t{8} << 20;
+/// With its other fields, a paths::RepairSegment fits the payload of a control message.
+constexpr size_t kMaxSegmentSize = 960;
 
 PathId make_numbered_path(size_t port_index) {
   return protocol::make_path_id(wire::kGeneve, port_index);
@@ -34,6 +36,24 @@ PathId make_numbered_path(size_t port_index) {
 
 uint32_t get_later_number(uint32_t left, uint32_t right) {
   return get_sequence_distance(left, right) > 0 ? right : left;
+}
+
+/// The path on which `request` is answered.
+PathId select_answer_path(const paths::Retransmission& request,
+                          const protocol::PeerSession& session) {
+  const uint32_t count = request.silent_request_count();
+  if (count == 0) {
+    return request.path();
+  }
+  // Every second answer begins with the route that last worked, which may be the silent path.
+  PathId path = request.path();
+  const unsigned first_attempt = count % 2 == 1 ? 0 : count / 2;
+  for (unsigned step = 0; step <= wire::kFormatCount && path == request.path(); ++step) {
+    const wire::ControlMessage route = session.make_routed_request(
+        protocol::kRepairSegment, session.get_answered_until(), first_attempt + step);
+    path = protocol::make_path_id(route.format, route.lane);
+  }
+  return path;
 }
 
 }  // namespace
@@ -93,18 +113,6 @@ bool RepairSender::on_tail_lost(PathId path, const SentPacket& copy) {
   return !copy.encapsulation->has_loss_repair || copy.sent_at > state.overtaken_until;
 }
 
-protocol::PathSet RepairSender::get_overtaken_paths() const {
-  protocol::PathSet paths = 0;
-  for (uint8_t port = 0; port < wire::kLaneCount; ++port) {
-    const PathId path = make_numbered_path(port);
-    if (states_[port].overtaken_until >
-        environment_.lanes.get_path(path).get_drained_until(environment_.session)) {
-      paths |= protocol::to_path_set(path);
-    }
-  }
-  return paths;
-}
-
 void RepairSender::on_lease_reply(const paths::Status& status, Time request_time) {
   budget_.on_round_trip(context_.now - request_time, context_.now);
   if (std::exchange(receiver_seed_, status.count_seed()) != status.count_seed()) {
@@ -131,7 +139,8 @@ void RepairSender::on_lease_reply(const paths::Status& status, Time request_time
       notice.set_stream_id(stream_id_);
       notice.set_end_number(state.next_number);
       notice.set_is_notice(true);
-      send_end_message(environment_.transmitter, environment_.address, std::move(notice));
+      send_end_message(environment_.transmitter, environment_.session, environment_.address,
+                       std::move(notice));
     }
   }
 }
@@ -151,7 +160,8 @@ void RepairSender::answer_synchronization(paths::Retransmission request) {
   };
   request.set_first_number(limit_distance(boundary.first_unrepeated));
   request.set_end_number(limit_distance(boundary.first_undelivered));
-  send_end_message(environment_.transmitter, environment_.address, std::move(request));
+  send_end_message(environment_.transmitter, environment_.session, environment_.address,
+                   std::move(request));
 }
 
 std::deque<RepairSender::Repair> RepairSender::list_repairs(paths::Retransmission& request) {
@@ -199,6 +209,7 @@ void RepairSender::on_request(paths::Retransmission request) {
   PathState& state = get_state(request.path());
   if (!request.is_further() && request.gap_id() == state.answered_gap_id &&
       context_.now < state.answer_expires_at &&
+      (state.is_answer_segmented || request.silent_request_count() == 0) &&
       get_sequence_distance(request.first_number(), state.answered_until) > 0) {
     return;
   }
@@ -206,6 +217,7 @@ void RepairSender::on_request(paths::Retransmission request) {
   if (!request.is_further()) {
     state.answered_gap_id = request.gap_id();
     state.answered_until = request.end_number();
+    state.is_answer_segmented = request.silent_request_count() != 0;
     state.answer_expires_at = protocol::kNever;
   }
   size_t lost_bytes = 0;
@@ -236,55 +248,83 @@ bool RepairSender::is_repairable(PathId path, const Repair& repair) const {
          !context_.sent_packets.is_forgotten(vni, repair.sent_at);
 }
 
-void RepairSender::send_repair(PathId path, const Repair& repair) {
-  PathState& state = get_state(path);
+void RepairSender::send_packet(PathId path, const PrebuiltHeader& header,
+                               const wire::SequenceNumber& sequence, const Repair& repair) {
+  HeldFrame* frame = context_.hold_pool.allocate(ValidatedFrame::from_bytes(repair.bytes), nullptr,
+                                                 repair.encapsulation->source, context_.now);
+  Transmitter& transmitter = environment_.transmitter;
+  wire::store_sequence_number(
+      transmitter.add_frame(environment_.address, protocol::get_port_index(path), wire::kGeneve,
+                            header, ValidatedFrame::from_bytes(frame->get_bytes()),
+                            wire::classify_flow(repair.bytes).ecn, /*is_unleased=*/false),
+      sequence);
+  transmitter.free_after_flush(frame);
+  transmitter.flush_if_full();
+}
+
+void RepairSender::send_segments(const paths::Retransmission& request, const PrebuiltHeader& header,
+                                 const wire::SequenceNumber& sequence, const Repair& repair) {
+  std::vector<uint8_t> packet(header.bytes.begin(), header.bytes.begin() + header.size);
+  wire::store_sequence_number(packet, sequence);
+  packet.insert(packet.end(), repair.bytes.begin(), repair.bytes.end());
+  const PathId route = select_answer_path(request, environment_.session);
+  paths::RepairSegment segment;
+  segment.set_path(request.path());
+  segment.set_stream_id(sequence.stream_id);
+  segment.set_number(sequence.number);
+  segment.set_packet_size(packet.size());
+  for (size_t offset = 0; offset < packet.size(); offset += kMaxSegmentSize) {
+    segment.set_offset(offset);
+    segment.set_data(&packet[offset], std::min(kMaxSegmentSize, packet.size() - offset));
+    wire::ControlMessage message = {.type = protocol::kRepairSegment};
+    protocol::set_payload(message, segment);
+    environment_.transmitter.add_control_message(environment_.address,
+                                                 protocol::get_port_index(route),
+                                                 protocol::get_format(route), std::move(message));
+  }
+}
+
+void RepairSender::send_repair(const paths::Retransmission& request, const Repair& repair) {
+  PathState& state = get_state(request.path());
   const Encapsulation& encapsulation = *repair.encapsulation;
   const PrebuiltHeader& tagged = encapsulation.tagged[wire::kGeneve];
   const bool has_tags =
       repair.outer_size == wire::kOuterHeaderSize + tagged.size + repair.bytes.size();
-  HeldFrame* frame = context_.hold_pool.allocate(ValidatedFrame::from_bytes(repair.bytes), nullptr,
-                                                 encapsulation.source, context_.now);
-  Transmitter& transmitter = environment_.transmitter;
-  const wire::MutableBytes header = transmitter.add_frame(
-      environment_.address, protocol::get_port_index(path), wire::kGeneve,
-      has_tags ? tagged : encapsulation.untagged[wire::kGeneve],
-      ValidatedFrame::from_bytes(frame->get_bytes()), wire::classify_flow(repair.bytes).ecn,
-      /*is_unleased=*/false);
-  wire::FrameRole role = wire::FrameRole::kRepair;
+  const PrebuiltHeader& header = has_tags ? tagged : encapsulation.untagged[wire::kGeneve];
+  wire::SequenceNumber sequence = {stream_id_, repair.number, wire::FrameRole::kRepair};
   if (state.unnumbered_sent_at >= repair.sent_at) {
-    role = wire::FrameRole::kOvertakenRepair;
+    sequence.role = wire::FrameRole::kOvertakenRepair;
     protocol::advance_time(state.overtaken_until, repair.sent_at);
   }
-  wire::store_sequence_number(header, {stream_id_, repair.number, role});
   // The distance to `next_number` stays meaningful however old `first_unrepeated` is.
   state.first_unrepeated = state.next_number - std::min(state.next_number - state.first_unrepeated,
                                                         state.next_number - repair.number - 1);
   ++context_.counters[kResent];
   budget_.on_repair_sent(repair.outer_size, context_.now);
-  transmitter.free_after_flush(frame);
-  transmitter.flush_if_full();
+  if (request.silent_request_count() == 0) {
+    send_packet(request.path(), header, sequence, repair);
+  } else {
+    send_segments(request, header, sequence, repair);
+  }
 }
 
 std::optional<Time> RepairSender::continue_answer(Answer& answer) {
   const PathId path = answer.end.path();
   protocol::PeerSession& session = environment_.session;
+  const bool is_segmented = answer.end.silent_request_count() != 0;
   std::optional<Time> resume_time;
   for (; !answer.repairs.empty(); answer.repairs.pop_front()) {
     const Repair& repair = answer.repairs.front();
     if (!is_repairable(path, repair)) {
       continue;
     }
-    if (!session.can_send(wire::kGeneve, context_.now)) {
+    // Segments only fill a gap, which the receiver ends when it closes the format.
+    if (!is_segmented && !session.can_send(wire::kGeneve, context_.now)) {
       if (context_.now < answer.requested_at + kLeaseTimeout &&
           session.get_target() == wire::kGeneve) {
         session.request_heartbeat(wire::kGeneve, context_.now);
         resume_time = context_.now + protocol::RoundTripEstimator::kMinTimeout;
       }
-      break;
-    }
-    // The fence request has promised to repeat the path's frames, which a repair could prevent.
-    if (environment_.lanes.get_path(path).is_fence_requested()) {
-      resume_time = context_.now + protocol::RoundTripEstimator::kMinTimeout;
       break;
     }
     if (context_.now < budget_.get_send_time()) {
@@ -297,7 +337,10 @@ std::optional<Time> RepairSender::continue_answer(Answer& answer) {
     if (repair.outer_size > protocol::kMinPathMtu) {
       environment_.size_losses.on_repair_sent(repair.bytes, context_.now);
     }
-    send_repair(path, repair);
+    if (is_segmented && !answer.first_segmented) {
+      answer.first_segmented = repair.number;
+    }
+    send_repair(answer.end, repair);
   }
   return resume_time;
 }
@@ -319,19 +362,23 @@ Time RepairSender::send_repairs(const Backlog& backlog) {
     get_state(answer.end.path()).answer_expires_at =
         context_.now +
         std::min(environment_.session.get_round_trip().get_latest(), kMaxAnswerInterval);
+    // A lost segment says nothing about its frame, which the receiver therefore requests again.
+    answer.end.set_end_number(answer.first_segmented.value_or(answer.end.end_number()));
     answer.end.set_is_refused(!answer.repairs.empty() || budget_.is_stopped(context_.now));
-    send_end_message(environment_.transmitter, environment_.address, std::move(answer.end));
+    send_end_message(environment_.transmitter, environment_.session, environment_.address,
+                     std::move(answer.end));
   }
   return protocol::kNever;
 }
 
-void RepairSender::send_end_message(Transmitter& transmitter, wire::Ipv4Address address,
-                                    paths::Retransmission end) {
+void RepairSender::send_end_message(Transmitter& transmitter, const protocol::PeerSession& session,
+                                    wire::Ipv4Address address, paths::Retransmission end) {
   end.clear_offsets();
   wire::ControlMessage message = {.type = protocol::kRetransmissionEnd};
   protocol::set_payload(message, end);
-  transmitter.add_control_message(address, protocol::get_port_index(end.path()),
-                                  protocol::get_format(end.path()), std::move(message));
+  const PathId route = select_answer_path(end, session);
+  transmitter.add_control_message(address, protocol::get_port_index(route),
+                                  protocol::get_format(route), std::move(message));
 }
 
 void RepairSender::save(state::RepairSender& saved, HeldFrameCodec& codec) const {

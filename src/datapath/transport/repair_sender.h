@@ -15,7 +15,8 @@ class Tables;
 
 /// The sender's half of `loss_repair`, toward one peer. It numbers such a network's frames on each
 /// Geneve path, keeps their copies until a lease reply acknowledges their numbers, and repeats
-/// those that RepairReceiver requests, under the same numbers.
+/// those that RepairReceiver requests, under the same numbers. The repairs of a silent path take
+/// another route, in control messages.
 ///
 /// While protocol::RepairBudget stops the repairs, frames get no number, and so wait for nothing.
 class RepairSender {
@@ -48,9 +49,6 @@ class RepairSender {
   /// has passed its numbers. Returns false if a repair may have delivered `copy` all the same.
   bool on_tail_lost(protocol::PathId path, const SentPacket& copy);
   void on_lease_reply(const paths::Status& status, protocol::Time request_time);
-  /// The paths on which a repair may have arrived without becoming the last frame. A fence does not
-  /// make their earlier frames repeatable.
-  protocol::PathSet get_overtaken_paths() const;
   /// Queues the answer, for send_repairs(). `request` is for this sender's stream.
   void on_request(paths::Retransmission request);
   /// Returns when to call it again.
@@ -59,9 +57,9 @@ class RepairSender {
   void save(state::RepairSender& saved, HeldFrameCodec& codec) const;
   void restore(const state::RepairSender& saved, const HeldFrameCodec& codec);
 
-  /// Sends protocol::kRetransmissionEnd on the path that `end` names.
-  static void send_end_message(Transmitter& transmitter, wire::Ipv4Address address,
-                               paths::Retransmission end);
+  /// Sends protocol::kRetransmissionEnd on the route of the answer that it ends.
+  static void send_end_message(Transmitter& transmitter, const protocol::PeerSession& session,
+                               wire::Ipv4Address address, paths::Retransmission end);
 
  private:
   /// The numbers at the time when the receiver lost its position, as by a reboot.
@@ -90,6 +88,8 @@ class RepairSender {
     /// this gap that begins before `answered_until` is ignored.
     int64_t answered_gap_id = 0;
     uint32_t answered_until = 0;
+    /// Otherwise the first request that reports a silent path is answered too.
+    bool is_answer_segmented = false;
     protocol::Time answer_expires_at = protocol::kDistantPast;
 
     uint32_t get_first_copied() const { return next_number - copies.packet_count; }
@@ -107,6 +107,8 @@ class RepairSender {
     paths::Retransmission end;
     std::deque<Repair> repairs;
     protocol::Time requested_at;
+    /// The first number that was sent in segments.
+    std::optional<uint32_t> first_segmented = std::nullopt;
   };
 
   PathState& get_state(protocol::PathId path) { return states_[protocol::get_port_index(path)]; }
@@ -123,7 +125,11 @@ class RepairSender {
   std::deque<Repair> list_repairs(paths::Retransmission& request);
   /// False if the frame would now arrive out of order, twice, or in another network.
   bool is_repairable(protocol::PathId path, const Repair& repair) const;
-  void send_repair(protocol::PathId path, const Repair& repair);
+  void send_repair(const paths::Retransmission& request, const Repair& repair);
+  void send_packet(protocol::PathId path, const PrebuiltHeader& header,
+                   const wire::SequenceNumber& sequence, const Repair& repair);
+  void send_segments(const paths::Retransmission& request, const PrebuiltHeader& header,
+                     const wire::SequenceNumber& sequence, const Repair& repair);
   /// Returns the time at which to continue, or nothing once all repairs of `answer` have left.
   std::optional<protocol::Time> continue_answer(Answer& answer);
 

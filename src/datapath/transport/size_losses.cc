@@ -19,6 +19,7 @@ using wire::get_sequence_distance;
 constexpr size_t kMaxLossCount = 32768;
 /// Copies of a receipt request that was not answered.
 constexpr unsigned kReceiptRetryCopyCount = 4;
+constexpr uint32_t kMaxOvertakenCount = 256;
 
 uint32_t get_sample_hash(wire::Bytes headers, size_t frame_size) {
   return wire::hash_sample(wire::get_frame_sample(headers), frame_size);
@@ -90,6 +91,8 @@ void SizeLosses::add_packet(PathId path, SentPacket& packet, const Evidence& evi
                .evidence = evidence,
                .frame_count = packet.frame_count,
                .lanes = static_cast<protocol::LaneSet>(1U << packet.lane)};
+  // A frame that has overtaken others in a kernel can be part of an earlier report's count.
+  loss.evidence.start_count -= evidence.may_be_late ? kMaxOvertakenCount : 0;
   loss.evidence.may_be_late |= packet.encapsulation->has_loss_repair;
   // The record of an aggregate lacks the samples of its frames.
   loss.phase = evidence.is_certain       ? Phase::kLost

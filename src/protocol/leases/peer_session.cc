@@ -525,7 +525,7 @@ void PeerSession::on_reply(const wire::ControlMessage& reply, bool is_peer_overl
       first_cookie_ = {reply.cookie, now};
     }
     round_trip_.lower_latest(now - request_time);
-    round_trip_.get_congestion().on_reply(now - request_time, now);
+    round_trip_.get_congestion().on_reply(round_trip_.get_unpaused_time(request_time, now), now);
     newest_reply_ = request_time;
     closed_formats_ = 0;
     cookie_ = reply.cookie;

@@ -16,6 +16,8 @@ inline constexpr wire::MessageType kMappingFenceReply{67};
 /// requested frames on that path.
 inline constexpr wire::MessageType kRetransmissionRequest{68};
 inline constexpr wire::MessageType kRetransmissionEnd{70};
+/// Carries a requested frame on another route than its path, which is silent.
+inline constexpr wire::MessageType kRepairSegment{72};
 /// One request costs its receiver about a millisecond, and fits kMinPathMtu.
 inline constexpr int kMaxRequestedFrameCount = 128;
 /// The limit of paths::Retransmission::further_count.

@@ -23,6 +23,7 @@ constexpr Duration kMaxFrameInterval = 1ms;
 constexpr Duration kReplyTimeout = 50ms;
 /// A delay that outlasts shrinking windows by this long is not theirs, but a longer route's.
 constexpr Duration kBaseRoundTripTimeout = 500ms;
+constexpr uint16_t kUnknownRoute = UINT16_MAX;
 
 /// About 100 Mbit/s of full-size frames.
 uint32_t get_initial_size(Duration round_trip) {
@@ -49,7 +50,9 @@ void ReleaseWindow::start_backlog(uint32_t frame_count, Duration age,
   update_held_rate(frame_count, age);
   size_ = get_held_size(base_round_trip_ / 2);
   uncongested_at_ = now;
-  base_route_ = route_;
+  // The estimator's sample can be that of another route than the newest reply's.
+  base_route_ =
+      newest_sample_.round_trip <= base_round_trip_ ? newest_sample_.route : kUnknownRoute;
   start_window(now);
 }
 
@@ -68,30 +71,33 @@ uint32_t ReleaseWindow::get_held_size(Duration duration) const {
 
 void ReleaseWindow::start_window(Time now) {
   started_at_ = now;
-  max_round_trip_ = {};
+  slowest_sample_ = {};
   sent_count_ = 0;
   has_loss_ = false;
 }
 
-void ReleaseWindow::resize_window(Duration round_trip, Time now) {
+void ReleaseWindow::resize_window(Sample sample, Time now) {
+  const auto [round_trip, route] = sample;
   min_round_trip_ = std::min(min_round_trip_, round_trip);
   if (round_trip - base_round_trip_ < target_delay_) {
     uncongested_at_ = now;
-    base_route_ = route_;
   }
   // The smallest window builds no queue, so a delay that came with another route is that route's.
   const bool is_longer_route =
-      route_ != base_route_ && !has_loss_ && size_ <= limit_size(round_trip / kMaxFrameInterval);
+      route != base_route_ && !has_loss_ && size_ <= limit_size(round_trip / kMaxFrameInterval);
   if (base_round_trip_ == Duration{} || is_longer_route ||
       now - uncongested_at_ > kBaseRoundTripTimeout ||
       round_trip + target_delay_ < base_round_trip_) {
     base_round_trip_ = round_trip;
     size_ = get_held_size(base_round_trip_ / 2);
     uncongested_at_ = now;
-    base_route_ = route_;
+    base_route_ = route;
     return;
   }
-  base_round_trip_ = std::min(base_round_trip_, round_trip);
+  if (round_trip < base_round_trip_) {
+    base_round_trip_ = round_trip;
+    base_route_ = route;
+  }
   const Duration queue_delay = round_trip - base_round_trip_;
   if (queue_delay >= target_delay_) {
     size_ = limit_size(std::max<uint64_t>(size_ / 2, round_trip / kMaxFrameInterval));
@@ -102,7 +108,7 @@ void ReleaseWindow::resize_window(Duration round_trip, Time now) {
     size_ = std::max({size_ / 2, std::min(size_, get_initial_size(base_round_trip_)),
                       std::min(max_size, limit_size(held_frame_rate_ * min_round_trip_ / 1s))});
   } else if (queue_delay >= target_delay_ / 2) {
-    size_ = limit_size(size_ + size_ / 16);
+    size_ = limit_size(size_ + (size_ + 15) / 16);
   } else {
     // Too large a step builds a queue for a whole round trip before a reply shows it.
     const Duration round_trip_limit =
@@ -112,20 +118,21 @@ void ReleaseWindow::resize_window(Duration round_trip, Time now) {
 }
 
 void ReleaseWindow::advance_window(Time answered_until, uint16_t route, Time now) {
-  route_ = route;
-  // The request for the window's end waits for an earlier one's reply, and the queue may be gone.
-  if (std::exchange(answered_until_, answered_until) < answered_until &&
-      answered_until >= started_at_) {
-    max_round_trip_ = std::max(max_round_trip_, now - answered_until);
+  if (std::exchange(answered_until_, answered_until) < answered_until) {
+    newest_sample_ = {now - answered_until, route};
+    // The request for the window's end waits for an earlier one's reply, and the queue may be gone.
+    if (answered_until >= started_at_ && newest_sample_.round_trip > slowest_sample_.round_trip) {
+      slowest_sample_ = newest_sample_;
+    }
   }
   if (!needs_reply() || is_idle(now)) {
     return;
   }
   if (answered_until >= last_sent_) {
-    resize_window(max_round_trip_, now);
+    resize_window(slowest_sample_, now);
   } else if (now >= get_deadline(now)) {
     // The request was lost, or the replies take longer than the timeout.
-    resize_window(std::min(now - answered_until, 2 * kMaxPacketLifetime), now);
+    resize_window({std::min(now - answered_until, 2 * kMaxPacketLifetime), base_route_}, now);
   } else {
     return;
   }

@@ -37,11 +37,16 @@ class ReleaseWindow {
   Time get_deadline(Time now) const;
 
  private:
+  struct Sample {
+    Duration round_trip{};
+    uint16_t route = 0;
+  };
+
   uint32_t limit_size(uint64_t size) const;
   /// The number of frames that were held within `duration`, and at least the initial size.
   uint32_t get_held_size(Duration duration) const;
   void start_window(Time now);
-  void resize_window(Duration round_trip, Time now);
+  void resize_window(Sample sample, Time now);
 
   Time started_at_ = kDistantPast;
   Time last_sent_ = kDistantPast;
@@ -52,15 +57,15 @@ class ReleaseWindow {
   Duration base_round_trip_{};
   /// Since the backlog began. Unlike `base_round_trip_`, it never includes a later standing queue.
   Duration min_round_trip_{};
+  Sample newest_sample_;
   /// Of the requests since the window began.
-  Duration max_round_trip_{};
+  Sample slowest_sample_;
   Duration target_delay_{};
   /// The largest `age` of the backlog.
   Duration max_age_{};
   /// In frames per second.
   uint64_t held_frame_rate_ = 0;
-  /// That of the newest reply, and that of the last one without a queue.
-  uint16_t route_ = 0;
+  /// The route on which `base_round_trip_` was measured.
   uint16_t base_route_ = 0;
   uint32_t size_ = 1;
   uint32_t sent_count_ = 0;

@@ -73,6 +73,11 @@ class RoundTripEstimator {
     local_pause_end_ = now - kMaxTimeout > timer_deadline ? now : local_pause_end_;
   }
 
+  /// The part of an exchange since `request_time` in which this worker could read the reply.
+  Duration get_unpaused_time(Time request_time, Time now) const {
+    return now - std::max(request_time, local_pause_end_);
+  }
+
   void add_sample(Duration sample, Time now) {
     if (now - sample < local_pause_end_) {
       // The reply may have waited unread, which is evidence about this host only.
