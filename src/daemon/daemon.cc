@@ -405,6 +405,7 @@ void Daemon::become_live_if_allowed() {
   if (table_source_ == TableSource::kController) {
     host_.data_plane->get_ports().remove_abandoned_devices(state.get_tables());
   }
+  host_.data_plane->get_ports().follow_assignment(assignment);
   host_.data_plane->apply_changes({.tables = &snapshot}, state.get_tables());
   // A new classifier drops the frames for a port until that is bound.
   if (adopted_ports_.has_new_classifier()) {
@@ -586,6 +587,7 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
     if (changes.assignment != nullptr) {
       gate_.record_open_formats(config_.uplink.formats);
     }
+    host_.data_plane->get_ports().follow_assignment(host_.state.get_assignment().value());
     host_.data_plane->apply_changes(changes, host_.state.get_tables());
   }
   if (changes.tables != nullptr) {

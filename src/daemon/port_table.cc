@@ -117,6 +117,24 @@ void PortTable::follow_devices(const io::LinkTable& links) {
   }
 }
 
+void PortTable::follow_assignment(const schema::Assignment& assignment) {
+  if (!assignment.offers_port_offloads() || std::exchange(offers_offloads_, true)) {
+    return;
+  }
+  for (const auto& [key, entry] : entries_) {
+    if (entry.vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
+      static_cast<io::vhost::VhostUserPort&>(*entry.port).offer_offloads();
+    }
+  }
+}
+
+std::unique_ptr<io::Port> PortTable::apply_offer(std::unique_ptr<io::Port> port) const {
+  if (offers_offloads_) {
+    static_cast<io::vhost::VhostUserPort&>(*port).offer_offloads();
+  }
+  return port;
+}
+
 std::vector<datapath::VmKey> PortTable::find_obsolete_ports(const TableSet& tables) const {
   std::vector<datapath::VmKey> obsolete_ports;
   for (const auto& [key, entry] : entries_) {
@@ -243,7 +261,7 @@ std::unique_ptr<io::Port> PortTable::create_port(const schema::Vm& vm,
           io::create_vhost_user_port(sockets_.get_path(vm.name()), vm.mac(), make_peer_filter(key));
       sockets_.add_socket(key, {vm.name(), network_name, vm.id()});
       checkpoints_.resume_session(vm, network_name, *port);
-      return port;
+      return apply_offer(std::move(port));
     }
     case schema::PORT_TYPE_TAP:
       return tap_devices_.open_port(get_tap_owner(vm, network_name),
@@ -262,11 +280,12 @@ void PortTable::import_port(const schema::Vm& vm, const TableSet& tables,
   if (vm.port_type() == schema::PORT_TYPE_VHOST_USER) {
     sockets_.add_socket(key, {vm.name(), network_name, vm.id()});
   }
-  entries_[key] = {vm,
-                   vm.port_type() == schema::PORT_TYPE_VHOST_USER
-                       ? io::import_vhost_user_port(std::move(exported), make_peer_filter(key))
-                       : attach_bridge(vm, io::import_tap_port(std::move(exported))),
-                   worker_index, network_name};
+  entries_[key] = {
+      vm,
+      vm.port_type() == schema::PORT_TYPE_VHOST_USER
+          ? apply_offer(io::import_vhost_user_port(std::move(exported), make_peer_filter(key)))
+          : attach_bridge(vm, io::import_tap_port(std::move(exported))),
+      worker_index, network_name};
 }
 
 std::optional<int64_t> PortTable::find_recorded_worker(const schema::Vm& vm) const {

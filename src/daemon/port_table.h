@@ -51,6 +51,8 @@ class PortTable {
   std::string check_ports(const io::LinkTable& links);
   /// Follows the devices that still exist to their present names, bridges and namespaces.
   void follow_devices(const io::LinkTable& links);
+  /// Lets vhost-user ports offer their offloads from now on, if `assignment` allows it.
+  void follow_assignment(const schema::Assignment& assignment);
   /// Ports whose VM has left this host or needs a different device.
   std::vector<datapath::VmKey> find_obsolete_ports(const TableSet& tables) const;
   /// The port must be detached. Also removes its socket file or interface.
@@ -70,6 +72,8 @@ class PortTable {
   /// Takes over what the device keeper has from the previous process.
   void fetch_kept_devices();
   void update_entries(const TableSet& tables);
+  /// `port` is a vhost-user port.
+  std::unique_ptr<io::Port> apply_offer(std::unique_ptr<io::Port> port) const;
   void record_worker(const Entry& entry);
   std::unique_ptr<io::Port> create_port(const schema::Vm& vm, const std::string& network_name);
   /// Gives the port of an adopted VM its BridgePort.
@@ -89,6 +93,7 @@ class PortTable {
   std::string error_;
   std::vector<std::string> failed_vms_;
   bool may_lack_ports_ = true;
+  bool offers_offloads_ = false;
 };
 
 }  // namespace overlay::daemon

@@ -58,6 +58,7 @@ class MockHost:
         self.answer_command = self.answer_probe
         self.status = host_api_pb2.HostStatus()
         self.assignment = None
+        self.allows_port_offloads = False
         self.assignments = []
         self.updates = []
         self.revision = 0
@@ -197,6 +198,7 @@ class MockHost:
         previous_revision = self.revision
         if message.HasField("tables"):
             self._apply_tables(message.tables, message.HasField("resumption"))
+        self.allows_port_offloads |= message.allows_port_offloads
         if message.HasField("assignment"):
             self._check_assignment(message.assignment, self.revision > previous_revision)
             self.assignment = message.assignment

@@ -8,6 +8,8 @@ from control_cluster import allocate_endpoint, wait_until
 from mock_host import open_channel
 from schema import operator_api_pb2 as api
 
+PORT_OFFLOADS = 1 << 16
+
 
 @pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
 def test_host_is_refused_and_named_until_it_is_upgraded(cluster, version):
@@ -28,6 +30,22 @@ def test_host_is_refused_and_named_until_it_is_upgraded(cluster, version):
     host.start()
     wait_until(lambda: len(host.updates) > update_count)
     assert "refused" not in cluster.run_ctl("status")
+
+
+def test_ports_offer_offloads_once_no_managed_host_lacks_them(cluster):
+    def upgrade_host(host):
+        host.stop()
+        host.capabilities = PORT_OFFLOADS
+        update_count = len(host.updates)
+        host.start()
+        wait_until(lambda: len(host.updates) > update_count)
+
+    *hosts, last_host = cluster.hosts.values()
+    for host in hosts:
+        upgrade_host(host)
+    assert not any(host.allows_port_offloads for host in cluster.hosts.values())
+    upgrade_host(last_host)
+    wait_until(lambda: all(host.allows_port_offloads for host in cluster.hosts.values()))
 
 
 def test_controller_waits_while_a_replica_without_a_sequence_key_runs(cluster):

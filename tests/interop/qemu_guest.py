@@ -23,7 +23,7 @@ def get_reconnect_option():
 
 
 class QemuGuest:
-    def __init__(self, lab, directory, vm_name, host, is_incoming=False):
+    def __init__(self, lab, directory, vm_name, host, is_incoming=False, pair_count=1):
         subprocess.run(["flock", BIN_DIRECTORY, SOURCE_DIRECTORY / "guest" / "build-image",
                         IMAGE_DIRECTORY], check=True)
         vm = lab.info["vms"][vm_name]
@@ -35,13 +35,14 @@ class QemuGuest:
         else:
             path = f"{lab.info['hosts'][host]['runtime_directory']}/ports/{vm_name}.sock"
             backend = ["-chardev", f"socket,id=port0,path={path},{get_reconnect_option()}",
-                       "-netdev", "vhost-user,id=net0,chardev=port0"]
+                       "-netdev", f"vhost-user,id=net0,chardev=port0,queues={pair_count}"]
         self._process = lab.start_command(
             host, "qemu-system-x86_64", "-nodefaults", "-display", "none", "-no-reboot",
             "-object", f"memory-backend-memfd,id=memory,size={MEMORY_KIB}K,share=on",
             "-machine", "pc,accel=tcg,memory-backend=memory", *backend,
             # Without KVM, QEMU 7.2 crashes when a vhost-user guest unmasks an MSI-X vector.
-            "-device", f"virtio-net-pci,netdev=net0,mac={vm['mac']},romfile=,vectors=0",
+            "-device", f"virtio-net-pci,netdev=net0,mac={vm['mac']},romfile=,vectors=0,"
+            f"ctrl_guest_offloads=off,mq={'on' if pair_count > 1 else 'off'}",
             "-kernel", IMAGE_DIRECTORY / "vmlinuz", "-initrd", IMAGE_DIRECTORY / "initramfs.cpio",
             "-append", f"console=ttyS0 quiet panic=-1 no_timer_check guest_address={vm['ip']}/24",
             "-chardev", f"stdio,id=console,logfile={self._console_path}",
@@ -62,9 +63,23 @@ class QemuGuest:
         assert self._process.returncode is None
 
     def run_shell(self, command):
-        token = uuid.uuid4().hex[:8]
+        """Returns the console's output meanwhile."""
+        offset, token = self._console_path.stat().st_size, uuid.uuid4().hex[:8]
         print(f"{command} && echo {token}-$?", file=self._process.stdin, flush=True)
         self._wait_for_output(f"{token}-0")
+        return self._console_path.read_bytes()[offset:].decode()
+
+    def has_offloads(self):
+        return "tcp-segmentation-offload: on" in self.run_shell("ethtool -k eth0")
+
+    def read_counters(self):
+        """Those of the driver's queues, such as rx_queue_0_bytes, and those of ICMP and TCP."""
+        output = self.run_shell("ethtool -S eth0 && cat /proc/net/snmp /proc/net/netstat")
+        counters = dict(re.findall(r"(\w+_queue_\w+): (\d+)", output))
+        rows = [row.split() for row in re.findall(r"^(?:Icmp|Tcp|TcpExt): (.*)", output, re.M)]
+        for names, values in zip(rows[::2], rows[1::2]):
+            counters.update(zip(names, values))
+        return {name: int(value) for name, value in counters.items()}
 
     def count_echo_requests(self):
         """Those with a wrong checksum do not count."""
@@ -106,10 +121,11 @@ class QemuGuest:
 class EchoTransfer:
     """One TCP connection from a namespace VM to the guest. Every echoed byte is verified."""
 
-    def __init__(self, lab, client, server):
+    def __init__(self, lab, client, server, address=None):
         self._process = lab.start_command(
             client, "/usr/bin/python3", SOURCE_DIRECTORY / "tcp_echo_client.py",
-            lab.info["vms"][server]["ip"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            address or lab.info["vms"][server]["ip"], stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE)
 
     def read_verified_count(self):
         print(file=self._process.stdin, flush=True)
@@ -117,6 +133,7 @@ class EchoTransfer:
         assert line, "the TCP transfer has failed"
         return int(line)
 
-    def wait_for_progress(self):
-        goal = self.read_verified_count() + 2_000_000
-        wait_until(lambda: self.read_verified_count() > goal, "2 MB more are verified")
+    def wait_for_progress(self, byte_count=2_000_000):
+        goal = self.read_verified_count() + byte_count
+        wait_until(lambda: self.read_verified_count() > goal,
+                   f"{byte_count} more bytes are verified")

@@ -587,14 +587,15 @@ void HostSessions::send_update(const FleetState& state, const inventory::HostEnt
     assignment->set_revision_history_id(
         has_tables ? state.histories.find_revision_id(state.inventory.get_revision())
                    : session.sent_assignment.revision_history_id());
-    // A guest that has taken the offloads could not migrate to such a host.
-    assignment->set_offers_port_offloads(hosts_without_offloads_.empty());
     if (assignment->epoch() != session.sent_assignment.epoch() ||
-        (assignment->offers_port_offloads() && !session.sent_assignment.offers_port_offloads() &&
-         !is_agent(hello)) ||
         assignment->revision_history_id() != session.sent_assignment.revision_history_id()) {
       *message.mutable_assignment() = session.sent_assignment = *assignment;
     }
+  }
+  // A guest that has taken the offloads could not migrate to a host without them.
+  if (hosts_without_offloads_.empty() && !is_agent(hello) &&
+      !std::exchange(session.has_allowed_offloads, true)) {
+    message.set_allows_port_offloads(true);
   }
   if (!are_tables_withheld_) {
     message.set_answered_table_query(std::exchange(session.table_query, 0));

@@ -81,6 +81,7 @@ class HostSessions {
     /// The next update is sent even if it has nothing but the revision.
     bool needs_revision = false;
     bool has_sent_version = false;
+    bool has_allowed_offloads = false;
     /// The last telemetry had a pair that fell back or is unreachable.
     bool has_failures = false;
     /// The received count at the last tick, and the ticks since it changed.

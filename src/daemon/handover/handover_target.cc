@@ -139,6 +139,7 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
   wire::set_vxlan_port(host.state.get_tables().get_vxlan_port());
   host.data_plane = std::make_unique<DataPlane>(
       dependencies, record, import_uplinks(uplink_config, preparation, descriptors));
+  host.data_plane->get_ports().follow_assignment(preparation.assignment());
   host.state.mark_unsaved();
   load_tables(*host.data_plane, preparation.tables());
   for (const admin::Port& port : preparation.ports()) {

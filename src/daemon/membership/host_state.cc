@@ -59,12 +59,19 @@ HostState::Changes HostState::on_controller_message(const schema::ControllerMess
       forget_revisions();
     }
   }
-  if (message.has_assignment() && (!has_rejoined() || message.assignment().SerializeAsString() !=
-                                                          assignment_->SerializeAsString())) {
-    changes.assignment = &message.assignment();
-    assignment_ = message.assignment();
+  const bool offers_offloads = assignment_ && assignment_->offers_port_offloads();
+  schema::Assignment assignment = message.assignment();
+  assignment.set_offers_port_offloads(offers_offloads);
+  if (message.has_assignment() &&
+      (!has_rejoined() || assignment.SerializeAsString() != assignment_->SerializeAsString())) {
+    changes.assignment = &assignment_.emplace(std::move(assignment));
     assignment_version_ = ++version_;
     report_.is_assignment_in_effect = false;
+  }
+  // It is saved and never cleared: QEMU refuses a port that lacks a feature of its guest.
+  if (message.allows_port_offloads() && assignment_ && !offers_offloads) {
+    assignment_->set_offers_port_offloads(true);
+    ++version_;
   }
   return changes;
 }
