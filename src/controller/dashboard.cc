@@ -1,7 +1,9 @@
 #include "controller/dashboard.h"
 
+#include "controller/adoption/wave_adoption.h"
 #include "controller/status.h"
 #include "controller/transport/mtu_check.h"
+#include "datapath/counters.h"
 #include "schema/message_json.h"
 
 namespace overlay::controller {
@@ -13,6 +15,7 @@ constexpr uint32_t kTransactionCount = 200;
 constexpr size_t kMaxEventCount = 50;
 /// The steps with which the controllers carry out a command. `overlayctl audit` lists them.
 constexpr std::array<std::string_view, 3> kRoutineActions = {"assign", "move-vm", "release-vni"};
+constexpr std::string_view kEditAction = "change-inventory";
 constexpr size_t kMaxProblemCount = 50;
 
 /// Removes the hosts, and shortens every other list that grows with the fleet. Returns the full
@@ -67,30 +70,60 @@ inventory::MtuReductions check_fleet_mtu(const Replica& replica) {
   return reductions;
 }
 
-Json select_events(const api::AuditLog& audit_log) {
+/// Consecutive changes of the inventory are one event, so that they displace no other.
+void add_events(const api::AuditLog& audit_log, Json& result) {
   Json events = Json::array();
-  for (auto event = audit_log.events().rbegin();
-       event != audit_log.events().rend() && events.size() < kMaxEventCount; ++event) {
-    if (std::ranges::count(kRoutineActions, event->action()) == 0) {
+  auto event = audit_log.events().rbegin();
+  for (; event != audit_log.events().rend() && events.size() < kMaxEventCount; ++event) {
+    if (event->action() == kEditAction && !events.empty() &&
+        events.back()["action"] == kEditAction) {
+      events.back()["count"] = events.back()["count"].get<int>() + 1;
+    } else if (std::ranges::count(kRoutineActions, event->action()) == 0) {
       events.push_back(schema::convert_to_json(*event));
+      events.back()["count"] = 1;
     }
   }
   std::reverse(events.begin(), events.end());
-  return events;
+  result["events"] = std::move(events);
+  result["may_have_earlier_events"] =
+      event != audit_log.events().rend() ||
+      std::cmp_greater_equal(audit_log.events_size(), kTransactionCount);
+}
+
+DashboardView::FrameCounts count_frames(const schema::HostCounters& report) {
+  const auto get_count = [&](datapath::Counter counter) {
+    const auto entry = report.counters().find(std::string(datapath::kCounterInfo[counter].name));
+    return entry != report.counters().end() ? entry->second : 0;
+  };
+  return {.kernel_count = get_count(datapath::kKernelSent) + get_count(datapath::kKernelDelivered),
+          .total_count = get_count(datapath::kSentVxlan) + get_count(datapath::kSentGeneve) +
+                         get_count(datapath::kDelivered)};
 }
 
 }  // namespace
 
 std::string make_dashboard_json(Replica& replica, const DashboardQuery& query) {
   std::vector<DashboardView::Host> hosts;
+  Json adoption;
   api::FleetStatus status = make_status(replica, [&](const FleetState& state) {
     for (const auto& [name, entry] : state.inventory.get_hosts()) {
       const uint32_t address = entry.host.address();
-      hosts.push_back({.address = address, .underlay_mtu = get_underlay_mtu(state, address)});
+      hosts.push_back({.address = address,
+                       .underlay_mtu = get_underlay_mtu(state, address),
+                       .is_adopted = entry.host.has_adoption()});
     }
+    adoption = {
+        {"adopted_count", std::ranges::count(hosts, true, &DashboardView::Host::is_adopted)},
+        {"due_count", list_due_hosts(state.plan).size()},
+        {"adoptable_count", list_adoptable_hosts(state).size()}};
   });
   HostMessages<schema::HostPeers> peers_by_host = replica.get_directory().get_peers();
+  const auto counters_by_host = replica.get_directory().get_counters();
   for (int index = 0; index < status.hosts_size(); ++index) {
+    if (const auto report = counters_by_host.find(status.hosts(index).name());
+        report != counters_by_host.end() && hosts[index].is_adopted) {
+      hosts[index].frame_counts = count_frames(*report->second);
+    }
     hosts[index].state = &status.hosts(index);
     hosts[index].peers = peers_by_host[status.hosts(index).name()];
   }
@@ -99,6 +132,8 @@ std::string make_dashboard_json(Replica& replica, const DashboardQuery& query) {
                  {"old_format", kOldFormatTitle},
                  {"new_format", kNewFormatTitle},
                  {"stages", view.format_stages()},
+                 {"adoption", adoption},
+                 {"fast_path_share", view.format_fast_path_share()},
                  {"matrix", view.make_matrix(query)},
                  {"failing_pairs", view.list_failing_pairs(query.pair_search)},
                  {"hosts", view.list_hosts(query.host_search)},
@@ -123,7 +158,7 @@ std::string make_dashboard_json(Replica& replica, const DashboardQuery& query) {
   } catch (const store::StoreUnavailable&) {
     result["status"]["is_store_available"] = false;
   }
-  result["events"] = select_events(audit_log);
+  add_events(audit_log, result);
   return result.dump();
 }
 

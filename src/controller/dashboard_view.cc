@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <cmath>
 #include <cstring>
 
 namespace overlay::controller {
@@ -73,7 +74,18 @@ class RowList {
   Json rows_ = Json::array();
 };
 
-std::vector<std::string> describe_host(const api::HostState& host) {
+/// Rounds down, so that 100% means every frame.
+std::string format_share(const DashboardView::FrameCounts& counts) {
+  if (counts.total_count == 0) {
+    return "";
+  }
+  const double share =
+      static_cast<double>(counts.kernel_count) / static_cast<double>(counts.total_count);
+  return fmt::format("{:.1f}%", std::floor(share * 1000) / 10);
+}
+
+std::vector<std::string> describe_host(const DashboardView::Host& view_host) {
+  const api::HostState& host = *view_host.state;
   std::string connection = host.is_exempt() ? "exempt" : "unmanaged";
   std::string stage;
   std::string target;
@@ -92,6 +104,7 @@ std::vector<std::string> describe_host(const api::HostState& host) {
           connection,
           stage,
           target,
+          format_share(view_host.frame_counts),
           fmt::format("{} {}", host.software_version(), fmt::join(host.formats(), " ")),
           host.error()};
 }
@@ -130,6 +143,15 @@ std::string DashboardView::format_stages() const {
     digits.push_back(static_cast<char>('0' + (host.state->is_managed() ? index : kUnmanaged)));
   }
   return digits;
+}
+
+std::string DashboardView::format_fast_path_share() const {
+  FrameCounts sums = {};
+  for (const Host& host : hosts_) {
+    sums.kernel_count += host.frame_counts.kernel_count;
+    sums.total_count += host.frame_counts.total_count;
+  }
+  return format_share(sums);
 }
 
 std::vector<int> DashboardView::split_hosts(int first, int end, int block_size) const {
@@ -229,7 +251,7 @@ Json DashboardView::list_hosts(std::string_view search_text) const {
   const Search search(search_text);
   RowList list(kMaxRowCount);
   for (size_t index = 0; index < hosts_.size(); ++index) {
-    const std::vector<std::string> cells = describe_host(*hosts_[index].state);
+    const std::vector<std::string> cells = describe_host(hosts_[index]);
     if (search.matches_text(fmt::to_string(fmt::join(cells, " ")))) {
       list.add_row([&] { return Json{{"index", index}, {"cells", cells}}; });
     }

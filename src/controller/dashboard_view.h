@@ -20,10 +20,17 @@ struct DashboardQuery {
 class DashboardView {
  public:
   using Json = nlohmann::ordered_json;
+  /// Of the tenant frames that an adopted host has sent and delivered since its overlayd started.
+  struct FrameCounts {
+    uint64_t kernel_count;
+    uint64_t total_count;
+  };
   struct Host {
     const api::HostState* state;
     uint32_t address;
     uint32_t underlay_mtu;
+    bool is_adopted;
+    FrameCounts frame_counts;
     /// Null if the host has reported no traffic.
     std::shared_ptr<const schema::HostPeers> peers;
   };
@@ -32,6 +39,8 @@ class DashboardView {
 
   /// One digit for each host, in the matrix's order: its index in dashboard.js's STAGES.
   std::string format_stages() const;
+  /// Of all adopted hosts. Empty if none has reported a frame.
+  std::string format_fast_path_share() const;
   Json make_matrix(const DashboardQuery& query) const;
   // Each returns {"rows": the first rows, "count": the number of all}.
   Json list_failing_pairs(std::string_view search) const;

@@ -6,10 +6,12 @@ import shutil
 import pytest
 from control_cluster import wait_until
 from large_fleet import MockFleet, make_large_inventory
+from schema import operator_api_pb2 as api
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
+from test_edit_batch import make_changes_at_once
 
 # The matrix's colors as (red, green, blue).
 VXLAN, GENEVE, FALLBACK = (0xAA, 0xB4, 0xBE), (0x18, 0x64, 0xAB), (0xF2, 0x91, 0x00)
@@ -184,7 +186,39 @@ def test_keyboard_reaches_the_matrix_and_the_host_table(cluster, browser):
     cluster.run_ctl("stage", "expanded", "--all", "--wait")
     wait_until(lambda: "legacy" not in get_text(browser, "hosts"))
     press_keys(browser, Keys.ENTER)
-    assert get_text(browser, "cell").startswith("r2/h4 (expanded)")
+    assert get_text(browser, "cell").startswith("r2/h4 (expanded) → r2/h3")
+    assert get_bounds(browser, "#cell")["top"] >= 0
+    assert get_text(browser, "hosts-count") == "(2)"
+
+
+def test_adopted_hosts_show_their_share_of_the_fast_path(cluster, browser):
+    make_changes_at_once(cluster, [
+        api.ChangeRequest(edit={"set_managed": {"name": name, "value": True}, "adoption": {}})
+        for name in ["h1", "h2"]])
+    cluster.hosts["h1"].send_telemetry(sent_vxlan=600, delivered=400, kernel_sent=599,
+                                       kernel_delivered=400)
+    cluster.hosts["h2"].send_telemetry(sent_geneve=1000, kernel_sent=500)
+    cluster.hosts["h3"].send_telemetry(sent_vxlan=5000)
+    cluster.run_ctl("host", "add", "h5", "--address", "192.0.2.5", "--unmanaged", "--reports-ports")
+    open_dashboard(browser, cluster)
+    wait_until(lambda: get_text(browser, "adoption") == "Adopted hosts: 2 · Not yet adopted: 1 · "
+               "Frames of adopted hosts on the fast path: 74.9%")
+    assert re.findall(r"[\d.]+%", get_text(browser, "hosts")) == ["99.9%", "50.0%"]
+    cluster.run_ctl("rollout", "start", "--skip-preflight", "--canary", 5)
+    wait_until(lambda: "Being adopted in this wave: 1" in get_text(browser, "adoption"))
+
+
+def test_edits_do_not_displace_a_rollback(cluster, browser):
+    cluster.run_ctl("stage", "switched", "--all", "--wait")
+    cluster.run_ctl("rollback", "legacy", "--wait")
+    open_dashboard(browser, cluster)
+    for tag in range(1, 201):
+        cluster.run_ctl("vm", "set-tags", "p1", tag)
+        if tag == 60:
+            wait_until(lambda: "change-inventory, the last of 60" in get_text(browser, "events"))
+            assert "rollback" in get_text(browser, "events")
+            assert "earlier events" not in get_text(browser, "events")
+    wait_until(lambda: "overlayctl audit lists earlier events" in get_text(browser, "events"))
 
 
 def test_thousand_hosts_are_grouped_and_fit_a_laptop_and_a_phone(make_cluster, browser):
@@ -219,6 +253,10 @@ def test_thousand_hosts_are_grouped_and_fit_a_laptop_and_a_phone(make_cluster, b
         save_screenshot(browser, "zoomed")
 
         browser.find_element(By.ID, "zoom-out").click()
+        wait_until(lambda: "A cell is up to" in get_text(browser, "matrix-range"))
+        browser.find_element(By.ID, "matrix").send_keys(Keys.ENTER)
+        wait_until(browser.find_element(By.ID, "zoom-out").is_displayed)
+        press_keys(browser, Keys.ESCAPE)
         wait_until(lambda: "A cell is up to" in get_text(browser, "matrix-range"))
         set_viewport(browser, 390, 2300)
         assert browser.execute_script("return document.documentElement.scrollWidth") <= 390

@@ -10,8 +10,12 @@ const [IDLE, , , , FALLBACK, UNREACHABLE, UNKNOWN] = CELL_COLORS.keys();
 const MAX_RACK_COUNT = 100;
 const ZOOM_HOST_COUNT = 20;
 // The axes, in CSS pixels.
-const RACK_LABEL_WIDTH = 46;
-const HOST_LABEL_WIDTH = 58;
+const MIN_RACK_LABEL_WIDTH = 46;
+const MIN_HOST_LABEL_WIDTH = 58;
+const LABEL_FONT = '11px system-ui, sans-serif';
+const LABEL_PADDING = 4;
+// Of the canvas's shorter side.
+const MAX_LABEL_SHARE = 0.2;
 const STAGE_STRIP_WIDTH = 8;
 const LINE_HEIGHT = 11;
 const MAX_ROW_COUNT = 200;
@@ -74,7 +78,8 @@ const describeEmptyList = () => (data.status.is_store_available ? 'None' : 'Unkn
 const describeEmptySearch = (id) => (getElement(id).value.trim() ? 'No match' : describeEmptyList());
 
 // A cell is a string or an element.
-function drawTable(id, rows, {totalCount = rows.length, headings = [], emptyText = describeEmptyList()} = {}) {
+function drawTable(id, rows, {totalCount = rows.length, headings = [], emptyText = describeEmptyList(),
+  endText = ''} = {}) {
   const table = createElement('table');
   if (headings.length > 0) {
     table.createTHead().insertRow().append(...headings.map((text) => createElement('th', text)));
@@ -84,8 +89,9 @@ function drawTable(id, rows, {totalCount = rows.length, headings = [], emptyText
     const row = body.insertRow();
     cells.forEach((cell) => row.insertCell().append(cell));
   }
+  getElement(`${id}-count`).textContent = totalCount > 0 ? `(${formatCount(totalCount)})` : '';
   const omittedCount = totalCount - body.rows.length;
-  const note = createElement('p', totalCount === 0 ? emptyText : '');
+  const note = createElement('p', totalCount === 0 ? emptyText : endText);
   if (omittedCount > 0) note.textContent = `and ${formatCount(omittedCount)} more`;
   note.className = 'note';
   replaceContent(id, table, note);
@@ -136,6 +142,16 @@ function drawStages(status) {
     (rollout.reason && !needsRolloutBanner(status) ? `; ${rollout.reason}` : '');
 }
 
+function drawAdoption({adoption, fast_path_share: share}) {
+  const laterCount = adoption.adoptable_count - adoption.due_count;
+  getElement('adoption').textContent = [
+    adoption.adopted_count > 0 && `Adopted hosts: ${formatCount(adoption.adopted_count)}`,
+    adoption.due_count > 0 && `Being adopted in this wave: ${formatCount(adoption.due_count)}`,
+    laterCount > 0 && `Not yet adopted: ${formatCount(laterCount)}`,
+    share && `Frames of adopted hosts on the fast path: ${share}`,
+  ].filter(Boolean).join(' · ');
+}
+
 const countOmitted = (field) => data.status_counts[field] - data.status[field].length;
 
 function drawProblems(status) {
@@ -172,8 +188,10 @@ function drawLists({status, events, narrow_paths: paths, mtu_reductions: reducti
       `${data.new_format} lowers ${network.vm} from ${network.current_mtu} to ${network.reduced_mtu}; ` +
       `needs underlay MTU ${network.required_underlay_mtu}`]),
   ], {totalCount: paths.count + counts.mtu_reduction_count});
-  drawTable('events', events.map((event) => [formatTime(new Date(event.time)), event.action,
-    event.actor === 'controller' ? event.detail : `${event.actor}: ${event.detail}`]).reverse());
+  drawTable('events', events.map((event) => [formatTime(new Date(event.time)),
+    event.count > 1 ? `${event.action}, the last of ${formatCount(event.count)}` : event.action,
+    event.actor === 'controller' ? event.detail : `${event.actor}: ${event.detail}`]).reverse(),
+  {endText: counts.may_have_earlier_events ? 'overlayctl audit lists earlier events.' : ''});
 }
 
 function drawPairs({rows, count}) {
@@ -184,7 +202,7 @@ function drawPairs({rows, count}) {
 function drawHosts({rows, count}) {
   drawTable('hosts', rows.map(({cells: [name, ...cells]}) => [createElement('button', name), ...cells]), {
     totalCount: count,
-    headings: ['Host', 'Rack', 'Address', 'Connection', 'Stage', 'Pending target', 'Build', 'Error'],
+    headings: ['Host', 'Rack', 'Address', 'Connection', 'Stage', 'Pending target', 'Fast path', 'Build', 'Error'],
     emptyText: describeEmptySearch('host-search'),
   });
 }
@@ -205,7 +223,14 @@ function getView() {
   const hostCount = rows.length > 0 ? rows.at(-1).end - rows[0].first : 0;
   const hasRacks = [...rows, ...columns].some((block) => block.rack);
   const hasHostLabels = hostCount <= ZOOM_HOST_COUNT || !hasRacks;
-  const margin = (hasRacks ? RACK_LABEL_WIDTH : 0) + (hasHostLabels ? HOST_LABEL_WIDTH : 0) + STAGE_STRIP_WIDTH;
+  const context = canvas.getContext('2d');
+  context.font = LABEL_FONT;
+  const maxLabelWidth = Math.floor(MAX_LABEL_SHARE * Math.min(canvas.clientWidth, canvas.clientHeight));
+  const measureLabels = (field, minWidth) => clamp(LABEL_PADDING + Math.ceil(Math.max(
+      ...[...rows, ...columns].map((block) => context.measureText(block[field]).width))), minWidth, maxLabelWidth);
+  const rackLabelWidth = hasRacks ? measureLabels('rack', MIN_RACK_LABEL_WIDTH) : 0;
+  const hostLabelWidth = hasHostLabels ? measureLabels('name', MIN_HOST_LABEL_WIDTH) : 0;
+  const margin = rackLabelWidth + hostLabelWidth + STAGE_STRIP_WIDTH;
   const makeAxis = (blocks, length) => {
     const first = blocks[0]?.first ?? 0;
     const hostSize = (length - margin) / hostCount;
@@ -221,10 +246,21 @@ function getView() {
   return {
     isZoomed: hostCount < data.stages.length,
     hasHostLabels,
+    rackLabelWidth,
+    hostLabelWidth,
     margin,
     rows: makeAxis(rows, canvas.clientHeight),
     columns: makeAxis(columns, canvas.clientWidth),
   };
+}
+
+// Names usually differ at their end, so that part stays.
+function shortenLabel(context, text, width) {
+  let label = text;
+  for (let start = 1; context.measureText(label).width > width && start < text.length; ++start) {
+    label = `…${text.slice(start)}`;
+  }
+  return label;
 }
 
 // Draws the racks, names and stages left of the rows, or, turned by a quarter, above the columns.
@@ -237,7 +273,7 @@ function drawAxis(context, view, axis) {
     for (const run of runs) {
       const middle = (axis.getEdge(run.first) + axis.getEdge(run.end)) / 2;
       if (middle >= freeOffset) {
-        context.fillText(run[field], right - 3, direction * middle, width - 4);
+        context.fillText(shortenLabel(context, run[field], width - LABEL_PADDING), right - 3, direction * middle);
         freeOffset = middle + LINE_HEIGHT;
       }
     }
@@ -249,11 +285,11 @@ function drawAxis(context, view, axis) {
     const size = Math.max(1, axis.getEdge(index + 1) - axis.getEdge(index));
     context.fillRect(stripStart, direction * axis.getEdge(index), STAGE_STRIP_WIDTH - 2, direction * size);
   }
-  Object.assign(context, {font: '11px system-ui, sans-serif', textAlign: 'right', textBaseline: 'middle'});
+  Object.assign(context, {font: LABEL_FONT, textAlign: 'right', textBaseline: 'middle'});
   context.fillStyle = getColor('text');
-  drawLabels(axis.racks, 'rack', RACK_LABEL_WIDTH, RACK_LABEL_WIDTH);
+  drawLabels(axis.racks, 'rack', view.rackLabelWidth, view.rackLabelWidth);
   context.fillStyle = getColor('muted');
-  if (view.hasHostLabels) drawLabels(axis.blocks, 'name', stripStart, HOST_LABEL_WIDTH);
+  if (view.hasHostLabels) drawLabels(axis.blocks, 'name', stripStart, view.hostLabelWidth);
   context.fillStyle = '#0004';
   if (axis.racks.length <= MAX_RACK_COUNT) {
     const length = Math.max(context.canvas.clientWidth, context.canvas.clientHeight);
@@ -350,7 +386,11 @@ function zoomOut() {
 
 function handleMatrixKey(event) {
   const steps = {ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1]}[event.key];
-  if (event.key === 'Enter') zoomToSelection();
+  if (event.key === 'Enter') {
+    const {rows, columns} = getView();
+    selection ??= {row: rows.first, column: columns.first};
+    zoomToSelection();
+  }
   if (event.key === 'Escape') zoomOut();
   if (!steps || data.stages.length === 0) return;
   event.preventDefault();
@@ -366,9 +406,11 @@ function handleMatrixKey(event) {
 function showHostInMatrix(event) {
   if (event.target.tagName !== 'BUTTON') return;
   const {index} = data.hosts.rows.find(({cells}) => cells[0] === event.target.textContent);
-  selection = {row: index, column: index};
+  // A host sends nothing to itself, so this selects its pair with a neighbor.
+  selection = {row: index, column: index + 1 < data.stages.length ? index + 1 : Math.max(0, index - 1)};
   zoomToSelection();
-  getElement('matrix').focus();
+  getElement('matrix').focus({preventScroll: true});
+  getElement('matrix-panel').scrollIntoView();
 }
 
 // `response` is undefined if none arrived.
@@ -392,6 +434,7 @@ async function refreshPage(query) {
     updateTime = new Date();
     drawSummary(data.status);
     drawStages(data.status);
+    drawAdoption(data);
     drawProblems(data.status);
     drawLists(data);
     drawPairs(data.failing_pairs);

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "controller/adoption/wave_adoption.h"
+#include "controller/rack_name.h"
 #include "inventory/edit.h"
 #include "inventory/request_error.h"
 
@@ -128,7 +129,7 @@ std::vector<schema::Wave> plan_waves(const FleetState& state, const schema::Wave
   });
   while (options.is_by_rack() && !remaining.empty()) {
     const std::string rack = remaining.begin()->first;
-    add_host_wave(rack.empty() ? "no rack" : "rack " + rack,
+    add_host_wave(rack.empty() ? "no rack" : describe_rack(rack),
                   [&](const std::string& host_rack, const auto&...) { return host_rack == rack; });
   }
   for (const uint32_t percentage : options.percentages()) {

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include "controller/rack_name.h"
 #include "inventory/edit.h"
 #include "inventory/vxlan_port.h"
 #include "wire/udp_port.h"
@@ -201,7 +202,7 @@ std::vector<std::string> PathEvidence::list_host_names(size_t end,
 std::string PathEvidence::describe_location(Scope scope, std::span<const Pair> pairs) const {
   return fmt::format("{} {}", scope.end == kDestination ? "toward" : "from",
                      scope.is_host ? "host " + describe_host(scope.index)
-                                   : fmt::format("rack {}, {}", racks_[scope.index].name,
+                                   : fmt::format("{}, {}", describe_rack(racks_[scope.index].name),
                                                  inventory::describe_names(
                                                      "host", list_host_names(scope.end, pairs))));
 }

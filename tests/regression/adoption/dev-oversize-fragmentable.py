@@ -25,6 +25,18 @@ def check_delivery(fleet, is_control, has_filter=True):
         guest.run_shell("ip link set eth0 mtu 9000")
     wait_until(lambda: "bytes from" in sender.run_shell(f"ping -c1 -W1 {receiver.ipv4} || true"),
                "the guests communicate")
+
+    def is_bypassing():
+        """A pair's frames pass the bridge until overlayd has published its route."""
+        def count_bypassed_frames():
+            return [host.get_status()["counters"].get("sent_bypass", 0) for host in fleet.hosts]
+
+        old_counts = count_bypassed_frames()
+        sender.run_shell(f"ping -c1 -W1 {receiver.ipv4}")
+        return all(new > old for new, old in zip(count_bypassed_frames(), old_counts))
+
+    if not has_filter:
+        wait_until(is_bypassing, "both directions bypass their bridge")
     output = sender.run_shell(f"ping -c3 -W3 -s8000 -Mdont {receiver.ipv4} || true")
     reply_count = output.count("bytes from")
     return reply_count < 3, f"{reply_count} of 3 packets of 8,028 bytes were answered"
