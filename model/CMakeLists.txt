@@ -45,7 +45,7 @@ set(walks --walks 2000000 --moves 2)
 foreach(rule drain-previous-host await-source withhold-lease await-retirement)
   add_move_rule_test(${rule} loss ${walks})
 endforeach()
-foreach(rule sync-before-grant refuse-old-epoch)
+foreach(rule sync-before-grant refuse-old-location)
   add_move_rule_test(${rule} "(loss|reordering)" ${walks})
 endforeach()
 foreach(rule confirm-source drain-target one-owner cut-pulled-frames grant-after-return

@@ -6,21 +6,22 @@
 namespace overlay::model {
 namespace {
 
-/// Lists `vm` on `host` in a new epoch, with an empty port, and ends any live move.
+/// Lists `vm` on `host` in a new location, with an empty port, and ends any live move.
 void relocate_vm(const Bounds& bounds, State& state, int vm, Byte host, Byte is_unsettled) {
   Vm& entry = state.vms[vm];
-  Location& earlier = entry.locations[entry.guest_epoch];
+  Location& earlier = entry.locations[entry.guest_location_index];
   earlier.is_aborted = is_retired(state.get_version(earlier.host, vm)) ? 0 : 1;
-  const int epoch = ++entry.guest_epoch;
+  const int location_index = ++entry.guest_location_index;
   if (entry.is_armed != 0) {
-    state.hosts[entry.locations[epoch].host].ports[vm] = {.exists = 1};
+    state.hosts[entry.locations[location_index].host].ports[vm] = {.exists = 1};
   }
   const bool is_return =
-      is_unsettled != 0 &&
-      std::ranges::count(std::span(entry.locations).first(epoch), host, &Location::host) != 0;
-  entry.locations[epoch] = {host, kNoHost, is_return, is_unsettled, earlier.run_epoch};
+      is_unsettled != 0 && std::ranges::count(std::span(entry.locations).first(location_index),
+                                              host, &Location::host) != 0;
+  entry.locations[location_index] = {host, kNoHost, is_return, is_unsettled,
+                                     earlier.run_location_index};
   entry.is_armed = 0;
-  entry.listed_version = 2 * epoch + 1;
+  entry.listed_version = 2 * location_index + 1;
   state.hosts[host].ports[vm] = {.exists = 1};
   for (int other = 0; other < bounds.vm_count; ++other) {
     learn_version(state, host, other, state.vms[other].listed_version);
@@ -30,7 +31,7 @@ void relocate_vm(const Bounds& bounds, State& state, int vm, Byte host, Byte is_
 /// The frames from and for `vm` so far may be lost, and its guest's next run has received none.
 void start_run(State& state, int vm) {
   Vm& entry = state.vms[vm];
-  entry.locations[entry.guest_epoch].run_epoch = entry.guest_epoch;
+  entry.locations[entry.guest_location_index].run_location_index = entry.guest_location_index;
   for (Frame& frame : std::span(state.frames.items).first(state.frames.size)) {
     frame.excused_receivers |= frame.source == vm ? 0xFF : 1 << vm;
     frame.receivers &= ~(1 << vm);
@@ -60,7 +61,8 @@ void add_edit_steps(Expansion& expansion, int vm) {
   const State& state = expansion.state;
   const Bounds& bounds = expansion.bounds;
   const Vm& entry = state.vms[vm];
-  if (state.edit_count == bounds.edit_count || entry.guest_epoch + 1 == kMaxEpochCount) {
+  if (state.edit_count == bounds.edit_count ||
+      entry.guest_location_index + 1 == kMaxLocationCount) {
     return;
   }
   const auto add_step = [&](std::string_view name, int host) -> State& {
@@ -68,7 +70,7 @@ void add_edit_steps(Expansion& expansion, int vm) {
     ++next.edit_count;
     return next;
   };
-  const Location& listed = entry.locations[get_epoch(entry.listed_version)];
+  const Location& listed = entry.locations[get_location_index(entry.listed_version)];
   for (Byte host = 0; host < bounds.host_count; ++host) {
     if (state.is_silent(host)) {
       continue;
@@ -94,7 +96,7 @@ bool has_missed_edit(const State& state, int source, int destination) {
   for (const int host : {source_host, state.get_guest_host(destination),
                          int{state.get_location(source_host, destination).host}}) {
     for (const int vm : {source, destination}) {
-      if (get_epoch(state.get_version(host, vm)) < state.get_run_epoch(vm)) {
+      if (get_location_index(state.get_version(host, vm)) < state.get_run_location_index(vm)) {
         return true;
       }
     }
@@ -102,20 +104,20 @@ bool has_missed_edit(const State& state, int source, int destination) {
   return false;
 }
 
-bool has_restarted(const Vm& vm, int earlier_epoch, int epoch) {
-  const Location& earlier = vm.locations[earlier_epoch];
-  const Location& location = vm.locations[epoch];
-  return location.run_epoch > earlier_epoch &&
+bool has_restarted(const Vm& vm, int earlier_location_index, int location_index) {
+  const Location& earlier = vm.locations[earlier_location_index];
+  const Location& location = vm.locations[location_index];
+  return location.run_location_index > earlier_location_index &&
          (location.host != earlier.host || (location.is_unsettled | earlier.is_unsettled) != 0);
 }
 
 void apply_learned_edits(const Bounds& bounds, const State& before, State& after) {
   for (int host = 0; host < bounds.host_count; ++host) {
     for (int vm = 0; vm < bounds.vm_count; ++vm) {
-      const int known_epoch = get_epoch(before.get_version(host, vm));
-      const int epoch = get_epoch(after.get_version(host, vm));
+      const int known_location_index = get_location_index(before.get_version(host, vm));
+      const int location_index = get_location_index(after.get_version(host, vm));
       const Location& location = after.get_location(host, vm);
-      if (epoch <= known_epoch) {
+      if (location_index <= known_location_index) {
         continue;
       }
       for (Port& port : after.hosts[host].ports) {
@@ -124,7 +126,7 @@ void apply_learned_edits(const Bounds& bounds, const State& before, State& after
           port.grants[vm] = {};
         }
       }
-      if (has_restarted(after.vms[vm], known_epoch, epoch) &&
+      if (has_restarted(after.vms[vm], known_location_index, location_index) &&
           bounds.has_rule(Rule::kDiscardColdBroadcasts)) {
         discard_copies(after.hosts[host], [&](const Copy& copy) {
           return copy.destination == vm && after.frames.items[copy.frame].destination == kBroadcast;

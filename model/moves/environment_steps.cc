@@ -17,7 +17,8 @@ void add_send_step(Expansion& expansion, int vm, Byte destination) {
   }
   State& next = expansion.add_step(StepKind::kEnvironment,
                                    {"guest sends (vm, destination)", {vm, destination, 0}});
-  next.frames.push_back({static_cast<Byte>(vm), destination, 0, 0, 0, state.get_run_epoch(vm)});
+  next.frames.push_back(
+      {static_cast<Byte>(vm), destination, 0, 0, 0, state.get_run_location_index(vm)});
   for (Byte other = 0; other < expansion.bounds.vm_count; ++other) {
     if (other != vm && (other == destination || destination == kBroadcast)) {
       next.hosts[state.get_guest_host(vm)].ports[vm].unsent.push_back({state.frames.size, other});
@@ -37,7 +38,7 @@ void add_read_step(Expansion& expansion, int host, int vm) {
        ++later) {
     const Frame& other = next.frames.items[later];
     if (other.source == frame.source && other.destination == frame.destination &&
-        other.run_epoch == frame.run_epoch && has_bit(other.receivers, vm) &&
+        other.run_location_index == frame.run_location_index && has_bit(other.receivers, vm) &&
         next.violation == Violation::kNone) {
       next.violation = later == index ? Violation::kDuplicate : Violation::kReordering;
     }
@@ -48,16 +49,17 @@ void add_read_step(Expansion& expansion, int host, int vm) {
 /// The old host need not learn of it, as in a forced move.
 void add_arming_step(Expansion& expansion, int vm, Byte new_host) {
   const State& state = expansion.state;
-  const int epoch = state.vms[vm].guest_epoch;
+  const int location_index = state.vms[vm].guest_location_index;
   State& next = expansion.add_step(StepKind::kEnvironment, {"arm (vm, host)", {vm, new_host, 0}});
   Port& port = next.hosts[new_host].ports[vm];
   const bool is_return =
-      std::ranges::any_of(std::span(state.vms[vm].locations).first(epoch),
+      std::ranges::any_of(std::span(state.vms[vm].locations).first(location_index),
                           [&](const Location& location) { return location.host == new_host; });
   ++next.move_count;
   next.vms[vm].is_armed = 1;
-  next.vms[vm].locations[epoch + 1] = {new_host, static_cast<Byte>(state.get_guest_host(vm)),
-                                       is_return, 1, state.get_run_epoch(vm)};
+  next.vms[vm].locations[location_index + 1] = {new_host,
+                                                static_cast<Byte>(state.get_guest_host(vm)),
+                                                is_return, 1, state.get_run_location_index(vm)};
   Port fresh = {.exists = 1};
   if (!expansion.bounds.has_rule(Rule::kResetPort)) {
     fresh.received = port.received;
@@ -72,12 +74,12 @@ void add_arming_step(Expansion& expansion, int vm, Byte new_host) {
 void add_armed_steps(Expansion& expansion, int vm) {
   const State& state = expansion.state;
   const Vm& entry = state.vms[vm];
-  const int epoch = entry.guest_epoch + 1;
-  const int new_host = entry.locations[epoch].host;
+  const int location_index = entry.guest_location_index + 1;
+  const int new_host = entry.locations[location_index].host;
   State& arrived = expansion.add_step(StepKind::kEnvironment, {"guest arrives (vm)", {vm, 0, 0}});
-  ++arrived.vms[vm].guest_epoch;
+  ++arrived.vms[vm].guest_location_index;
   arrived.vms[vm].is_armed = 0;
-  learn_version(arrived, new_host, vm, 2 * epoch);
+  learn_version(arrived, new_host, vm, 2 * location_index);
   // The old host drains to both hosts of each destination that is moving too.
   for (int other = 0; other < expansion.bounds.vm_count; ++other) {
     const int previous_host = state.get_previous_host(state.get_guest_host(other), other);
@@ -86,11 +88,11 @@ void add_armed_steps(Expansion& expansion, int vm) {
 
   State& cancelled = expansion.add_step(StepKind::kEnvironment, {"cancel (vm)", {vm, 0, 0}});
   Vm& kept = cancelled.vms[vm];
-  kept.locations[epoch] = entry.locations[entry.guest_epoch];
-  kept.locations[epoch].previous_host = kNoHost;
-  ++kept.guest_epoch;
+  kept.locations[location_index] = entry.locations[entry.guest_location_index];
+  kept.locations[location_index].previous_host = kNoHost;
+  ++kept.guest_location_index;
   kept.is_armed = 0;
-  kept.listed_version = 2 * epoch + 1;
+  kept.listed_version = 2 * location_index + 1;
   cancelled.hosts[new_host].ports[vm] = {.exists = 1};
   learn_version(cancelled, new_host, vm, kept.listed_version);
 }
@@ -119,9 +121,10 @@ void add_vm_steps(Expansion& expansion, int vm) {
     return;
   }
   const int finished_version =
-      2 * entry.guest_epoch + (bounds.has_rule(Rule::kAwaitRetirement) ? 1 : 0);
+      2 * entry.guest_location_index + (bounds.has_rule(Rule::kAwaitRetirement) ? 1 : 0);
   for (Byte new_host = 0; new_host < bounds.host_count; ++new_host) {
-    if (state.move_count < bounds.move_count && entry.guest_epoch + 1 < kMaxEpochCount &&
+    if (state.move_count < bounds.move_count &&
+        entry.guest_location_index + 1 < kMaxLocationCount &&
         entry.listed_version >= finished_version && new_host != host &&
         !state.is_silent(new_host) &&
         !(bounds.has_distinct_hosts &&
@@ -144,8 +147,8 @@ void mark_own_flows(const Expansion& expansion, int host, std::array<Byte, kMaxV
 /// The old host reports its state again, and the syncs are asked for again. Only its own restart
 /// loses the frames that it still has.
 void restart_transfer(State& state, int vm, int restarted_host) {
-  const int epoch = state.vms[vm].guest_epoch;
-  if (const int old_host = state.vms[vm].locations[epoch].previous_host;
+  const int location_index = state.vms[vm].guest_location_index;
+  if (const int old_host = state.vms[vm].locations[location_index].previous_host;
       old_host != kNoHost && old_host != restarted_host) {
     Port& port = state.hosts[old_host].ports[vm];
     for (const Record& record : std::exchange(port.log, {})) {
@@ -156,8 +159,8 @@ void restart_transfer(State& state, int vm, int restarted_host) {
     port.has_session = port.has_ended = port.drained_destinations = 0;
   }
   for (auto& by_source : state.requests) {
-    for (auto& by_source_epoch : by_source[vm]) {
-      if (Request& phase = by_source_epoch[epoch];
+    for (auto& by_source_location_index : by_source[vm]) {
+      if (Request& phase = by_source_location_index[location_index];
           phase > Request::kSent && phase < Request::kGranted) {
         phase = Request::kSent;
       }
@@ -184,7 +187,7 @@ State& add_crash_step(Expansion& expansion, int host, std::string_view name) {
     if (!expansion.bounds.has_rule(Rule::kRecordGrants)) {
       port.grants = {};
     }
-    const Location& location = next.vms[vm].locations[next.vms[vm].guest_epoch];
+    const Location& location = next.vms[vm].locations[next.vms[vm].guest_location_index];
     if (location.host == host || location.previous_host == host) {
       restart_transfer(next, vm, host);
     }
@@ -214,7 +217,7 @@ void add_reboot_step(Expansion& expansion, int host) {
     port.grants = {};
     const Vm& entry = next.vms[vm];
     const bool is_armed =
-        entry.is_armed != 0 && entry.locations[entry.guest_epoch + 1].host == host;
+        entry.is_armed != 0 && entry.locations[entry.guest_location_index + 1].host == host;
     port.has_rebooted_with_guest = next.get_guest_host(vm) == host ? 1 : 0;
     port.has_rebooted_without_guest =
         port.exists != 0 && next.get_guest_host(vm) != host && !is_armed ? 1 : 0;
@@ -231,7 +234,7 @@ void add_reboot_step(Expansion& expansion, int host) {
     for (Byte& destinations : next.may_stall) {
       destinations |= 1 << vm;
     }
-    learn_version(next, host, vm, 2 * next.vms[vm].guest_epoch);
+    learn_version(next, host, vm, 2 * next.vms[vm].guest_location_index);
     for (int index = 0; index < next.frames.size; ++index) {
       Frame& frame = next.frames.items[index];
       frame.rebooted_receivers |= frame.source == vm ? 0xFF : 1 << vm;

@@ -6,24 +6,26 @@ namespace {
 /// True if `packet.to` knows that the source is, was or may soon be on the packet's sender.
 bool is_known_sender(const State& state, const Packet& packet, int source) {
   const Vm& vm = state.vms[source];
-  const int epoch = get_epoch(state.get_version(packet.to, source));
-  return packet.from == vm.locations[epoch].host ||
+  const int location_index = get_location_index(state.get_version(packet.to, source));
+  return packet.from == vm.locations[location_index].host ||
          packet.from == state.get_previous_host(packet.to, source) ||
-         (epoch < vm.guest_epoch + vm.is_armed && packet.from == vm.locations[epoch + 1].host);
+         (location_index < vm.guest_location_index + vm.is_armed &&
+          packet.from == vm.locations[location_index + 1].host);
 }
 
 bool admits_packet(const Expansion& expansion, const Packet& packet, int source, int vm) {
   const State& state = expansion.state;
   const Bounds& bounds = expansion.bounds;
   const Vm& entry = state.vms[vm];
-  // The epoch in which the port is, was or will be current.
-  int epoch = get_epoch(state.get_version(packet.to, vm));
+  // The location in which the port is, was or will be current.
+  int location_index = get_location_index(state.get_version(packet.to, vm));
   if (state.is_departed(packet.to, vm)) {
-    --epoch;
+    --location_index;
   } else if (!state.is_current(packet.to, vm)) {
-    ++epoch;
+    ++location_index;
   }
-  if (epoch > entry.guest_epoch + entry.is_armed || entry.locations[epoch].host != packet.to ||
+  if (location_index > entry.guest_location_index + entry.is_armed ||
+      entry.locations[location_index].host != packet.to ||
       !is_known_sender(state, packet, source)) {
     return false;
   }
@@ -31,7 +33,7 @@ bool admits_packet(const Expansion& expansion, const Packet& packet, int source,
   if (port.grants[source].exists != 0) {
     return port.grants[source].owner == packet.from || !bounds.has_rule(Rule::kOneOwner);
   }
-  const Location& location = entry.locations[epoch];
+  const Location& location = entry.locations[location_index];
   if (packet.copy.destination == kBroadcast && location.is_unsettled != 0 &&
       bounds.has_rule(Rule::kRefuseSharedCopies)) {
     return false;
@@ -41,20 +43,21 @@ bool admits_packet(const Expansion& expansion, const Packet& packet, int source,
 }
 
 void add_request_steps(Expansion& expansion, int host, int destination, int source,
-                       int source_epoch) {
+                       int source_location_index) {
   const State& state = expansion.state;
-  const int epoch = get_epoch(state.get_version(host, destination));
-  const Request request = state.requests[source][destination][source_epoch][epoch];
+  const int location_index = get_location_index(state.get_version(host, destination));
+  const Request request =
+      state.requests[source][destination][source_location_index][location_index];
   const Grant& grant = state.hosts[host].ports[destination].grants[source];
-  const int known_epoch = get_epoch(state.get_version(host, source));
-  if (request == Request::kUnsent ||
-      (source_epoch < known_epoch && expansion.bounds.has_rule(Rule::kRefuseOldEpoch))) {
+  const int known_location_index = get_location_index(state.get_version(host, source));
+  if (request == Request::kUnsent || (source_location_index < known_location_index &&
+                                      expansion.bounds.has_rule(Rule::kRefuseOldLocation))) {
     return;
   }
   const auto add_step = [&](std::string_view name, Request phase) -> State& {
     State& next = expansion.add_step(StepKind::kProtocol, {name, {host, source, destination}});
-    next.requests[source][destination][source_epoch][epoch] = phase;
-    learn_version(next, host, source, 2 * source_epoch);
+    next.requests[source][destination][source_location_index][location_index] = phase;
+    learn_version(next, host, source, 2 * source_location_index);
     return next;
   };
   const bool needs_sync = state.get_previous_host(host, destination) != kNoHost &&
@@ -67,7 +70,7 @@ void add_request_steps(Expansion& expansion, int host, int destination, int sour
     add_step("grant (host, source, destination)", Request::kGranted)
         .hosts[host]
         .ports[destination]
-        .grants[source] = {1, state.vms[source].locations[source_epoch].host};
+        .grants[source] = {1, state.vms[source].locations[source_location_index].host};
   }
 }
 
@@ -75,8 +78,8 @@ void add_request_steps(Expansion& expansion, int host, int destination, int sour
 
 void add_receiver_steps(Expansion& expansion, int host, int destination) {
   for (int source = 0; source < expansion.bounds.sender_count; ++source) {
-    for (int epoch = 0; epoch < kMaxEpochCount; ++epoch) {
-      add_request_steps(expansion, host, destination, source, epoch);
+    for (int location_index = 0; location_index < kMaxLocationCount; ++location_index) {
+      add_request_steps(expansion, host, destination, source, location_index);
     }
   }
 }

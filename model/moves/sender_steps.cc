@@ -9,9 +9,10 @@ void add_route_steps(Expansion& expansion, int host, int source, int destination
   const State& state = expansion.state;
   const Bounds& bounds = expansion.bounds;
   const Route& route = state.hosts[host].ports[source].routes[destination];
-  const int source_epoch = get_epoch(state.get_version(host, source));
-  const int target_epoch = get_epoch(state.get_version(host, destination));
-  const Request request = state.requests[source][destination][source_epoch][target_epoch];
+  const int source_location_index = get_location_index(state.get_version(host, source));
+  const int target_location_index = get_location_index(state.get_version(host, destination));
+  const Request request =
+      state.requests[source][destination][source_location_index][target_location_index];
   const auto add_step = [&](std::string_view name) -> State& {
     return expansion.add_step(StepKind::kProtocol, {name, {host, source, destination}});
   };
@@ -46,18 +47,20 @@ void add_route_steps(Expansion& expansion, int host, int source, int destination
   // The new host tells the sender, which then repeats its request.
   const bool is_previous_informed =
       target.previous_host != kNoHost &&
-      get_epoch(state.get_version(target.previous_host, destination)) == target_epoch;
+      get_location_index(state.get_version(target.previous_host, destination)) ==
+          target_location_index;
   const bool repeats_request =
       request == Request::kSyncing && is_previous_informed &&
-      !has_bit(state.informed_requests[source][destination][source_epoch], target_epoch);
+      !has_bit(state.informed_requests[source][destination][source_location_index],
+               target_location_index);
   if ((request == Request::kUnsent || repeats_request) &&
       (!needs_drain || is_owner || is_drained(state, host, target.host, source, destination) ||
        !bounds.has_rule(Rule::kDrainTarget))) {
     State& next = add_step("request (host, source, destination)");
-    next.requests[source][destination][source_epoch][target_epoch] =
+    next.requests[source][destination][source_location_index][target_location_index] =
         std::max(request, Request::kSent);
-    next.informed_requests[source][destination][source_epoch] |=
-        repeats_request ? 1 << target_epoch : 0;
+    next.informed_requests[source][destination][source_location_index] |=
+        repeats_request ? 1 << target_location_index : 0;
     get_route(next).is_previous_drained = 1;
   }
   if (request == Request::kGranted && route.is_granted == 0) {
@@ -68,10 +71,11 @@ void add_route_steps(Expansion& expansion, int host, int source, int destination
 
 /// True if `vm` has left `target`, `host` does not know it, and holds no earlier lease.
 bool is_lease_withheld(const State& state, int host, int target, int vm) {
-  const int last_epoch = get_epoch(state.get_version(target, vm));
-  for (int epoch = get_epoch(state.get_version(host, vm)) + 1; epoch <= last_epoch; ++epoch) {
-    if (state.vms[vm].locations[epoch].previous_host == target &&
-        (epoch < last_epoch || !state.is_departed(target, vm) ||
+  const int last_location_index = get_location_index(state.get_version(target, vm));
+  for (int location_index = get_location_index(state.get_version(host, vm)) + 1;
+       location_index <= last_location_index; ++location_index) {
+    if (state.vms[vm].locations[location_index].previous_host == target &&
+        (location_index < last_location_index || !state.is_departed(target, vm) ||
          state.hosts[target].ports[vm].is_gate_closed != 0 ||
          has_bit(state.hosts[target].ports[vm].unleased_hosts, host))) {
       return true;

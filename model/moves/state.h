@@ -14,7 +14,7 @@ using Byte = uint8_t;
 
 inline constexpr int kMaxHostCount = 4;
 inline constexpr int kMaxVmCount = 3;
-inline constexpr int kMaxEpochCount = 4;
+inline constexpr int kMaxLocationCount = 4;
 inline constexpr int kMaxFrameCount = 4;
 inline constexpr int kMaxCopyCount = kMaxFrameCount * (kMaxVmCount - 1);
 /// As a destination: every other VM, or every port of a host.
@@ -49,9 +49,9 @@ struct Queue {
   std::array<Item, kCapacity> items;
 };
 
-/// A location as a host knows it: twice the epoch, plus 1 once the previous host is retired.
+/// A location as a host knows it: twice its index, plus 1 once the previous host is retired.
 using Version = Byte;
-inline int get_epoch(Version version) { return version / 2; }
+inline int get_location_index(Version version) { return version / 2; }
 inline bool is_retired(Version version) { return version % 2 != 0; }
 
 struct Location {
@@ -59,10 +59,10 @@ struct Location {
   Byte previous_host;
   /// The VM has been on this host before it last left it.
   Byte is_return;
-  /// The VM has moved live in this epoch or an earlier one, since it was last added.
+  /// The VM has moved live in this location or an earlier one, since it was last added.
   Byte is_unsettled;
-  /// The epoch of the last cold move or addition, which began the guest's run.
-  Byte run_epoch;
+  /// The location index of the last cold move or addition, which began the guest's run.
+  Byte run_location_index;
   /// An edit has ended the live move before its retirement.
   Byte is_aborted = 0;
 };
@@ -102,10 +102,10 @@ struct Record {
   Kind kind;
   /// A frame, a source VM or a destination VM, by kind.
   Byte first;
-  /// The unsent frame's destination, or the source's epoch.
+  /// The unsent frame's destination, or the source's location index.
   Byte second;
-  /// The epoch of an unsent frame's destination, as the old host knows it.
-  Byte destination_epoch = 0;
+  /// The location index of an unsent frame's destination, as the old host knows it.
+  Byte destination_location_index = 0;
 };
 
 struct Port {
@@ -142,8 +142,8 @@ struct Host {
 };
 
 struct Vm {
-  std::array<Location, kMaxEpochCount> locations;
-  Byte guest_epoch;
+  std::array<Location, kMaxLocationCount> locations;
+  Byte guest_location_index;
   Byte is_armed;
   /// What the controller has.
   Version listed_version;
@@ -158,8 +158,8 @@ struct Frame {
   Byte rebooted_receivers;
   /// A mask of the VMs that may miss it because of an edit.
   Byte excused_receivers;
-  /// Location::run_epoch of the source.
-  Byte run_epoch;
+  /// Location::run_location_index of the source.
+  Byte run_location_index;
 };
 
 enum class Violation : Byte { kNone, kDuplicate, kReordering };
@@ -167,13 +167,15 @@ enum class Violation : Byte { kNone, kDuplicate, kReordering };
 struct State {
   Version get_version(int host, int vm) const { return hosts[host].versions[vm]; }
   const Location& get_location(int host, int vm) const {
-    return vms[vm].locations[get_epoch(get_version(host, vm))];
+    return vms[vm].locations[get_location_index(get_version(host, vm))];
   }
   int get_previous_host(int host, int vm) const {
     return is_retired(get_version(host, vm)) ? kNoHost : get_location(host, vm).previous_host;
   }
-  int get_guest_host(int vm) const { return vms[vm].locations[vms[vm].guest_epoch].host; }
-  Byte get_run_epoch(int vm) const { return vms[vm].locations[vms[vm].guest_epoch].run_epoch; }
+  int get_guest_host(int vm) const { return vms[vm].locations[vms[vm].guest_location_index].host; }
+  Byte get_run_location_index(int vm) const {
+    return vms[vm].locations[vms[vm].guest_location_index].run_location_index;
+  }
   bool is_silent(int host) const { return has_bit(silent_hosts, host); }
   bool is_current(int host, int vm) const {
     return hosts[host].ports[vm].exists != 0 && get_location(host, vm).host == host;
@@ -188,10 +190,11 @@ struct State {
   std::array<Vm, kMaxVmCount> vms;
   /// Sorted by path.
   Queue<Packet, kMaxCopyCount> packets;
-  /// By source, destination and their epochs.
-  Request requests[kMaxVmCount][kMaxVmCount][kMaxEpochCount][kMaxEpochCount];
-  /// Masks of the destination's epochs: the request was sent after its old host knew of the move.
-  Byte informed_requests[kMaxVmCount][kMaxVmCount][kMaxEpochCount];
+  /// By source, destination and their locations.
+  Request requests[kMaxVmCount][kMaxVmCount][kMaxLocationCount][kMaxLocationCount];
+  /// Masks of the destination's locations: the request was sent after its old host knew of the
+  /// move.
+  Byte informed_requests[kMaxVmCount][kMaxVmCount][kMaxLocationCount];
   Byte silent_hosts;
   Byte move_count;
   Byte edit_count;

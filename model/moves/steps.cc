@@ -8,7 +8,7 @@ void add_learning_steps(Expansion& expansion, int host, int vm) {
   const State& state = expansion.state;
   Version promised = 0;
   Version possible = state.vms[vm].listed_version;
-  if (state.vms[vm].locations[get_epoch(possible)].host == host) {
+  if (state.vms[vm].locations[get_location_index(possible)].host == host) {
     promised = possible;
   }
   for (int other = 0; other < expansion.bounds.host_count; ++other) {
@@ -19,7 +19,7 @@ void add_learning_steps(Expansion& expansion, int host, int vm) {
     }
   }
   for (int version = state.get_version(host, vm) + 1; version <= possible; ++version) {
-    const Location& location = state.vms[vm].locations[get_epoch(version)];
+    const Location& location = state.vms[vm].locations[get_location_index(version)];
     if (is_retired(version) ? location.is_aborted == 0 : location.previous_host != kNoHost) {
       learn_version(
           expansion.add_step(version == promised ? StepKind::kProtocol : StepKind::kEnvironment,
@@ -44,7 +44,7 @@ void learn_version(State& state, int host, int vm, Version version) {
   Host& knowledge = state.hosts[host];
   const Version earlier = knowledge.versions[vm];
   knowledge.versions[vm] = std::max(earlier, version);
-  if (get_epoch(version) > get_epoch(earlier)) {
+  if (get_location_index(version) > get_location_index(earlier)) {
     knowledge.ports[vm].routes = {};
     for (Port& port : knowledge.ports) {
       port.routes[vm] = {.is_source_drained = port.routes[vm].is_source_drained};
@@ -67,7 +67,7 @@ int get_own_hosts(const State& state, int source, int destination) {
     hosts |= 1 << host;
     hosts |= has_switched ? 0 : 1 << state.get_previous_host(host, vm);
     if (state.vms[vm].is_armed != 0) {
-      hosts |= 1 << state.vms[vm].locations[state.vms[vm].guest_epoch + 1].host;
+      hosts |= 1 << state.vms[vm].locations[state.vms[vm].guest_location_index + 1].host;
     }
   }
   return hosts;

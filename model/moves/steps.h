@@ -16,7 +16,7 @@ namespace overlay::model {
   X(kDrainTarget, "drain-target")                          \
   X(kDirectedCopies, "directed-copies")                    \
   X(kSyncBeforeGrant, "sync-before-grant")                 \
-  X(kRefuseOldEpoch, "refuse-old-epoch")                   \
+  X(kRefuseOldLocation, "refuse-old-location")             \
   X(kOneOwner, "one-owner")                                \
   X(kCutPulledFrames, "cut-pulled-frames")                 \
   X(kRefuseSharedCopies, "refuse-shared-copies")           \
@@ -135,7 +135,7 @@ void add_edit_steps(Expansion& expansion, int vm);
 /// True if a host on the way from `source` to `destination` has yet to learn of an edit of either.
 bool has_missed_edit(const State& state, int source, int destination);
 /// Mirrors protocol::Location::has_restarted_since().
-bool has_restarted(const Vm& vm, int earlier_epoch, int epoch);
+bool has_restarted(const Vm& vm, int earlier_location_index, int location_index);
 /// Applies to `after` what each host does on learning of an edit that it lacks in `before`.
 void apply_learned_edits(const Bounds& bounds, const State& before, State& after);
 

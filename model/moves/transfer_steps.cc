@@ -35,15 +35,18 @@ void add_drain_steps(Expansion& expansion, int host, int vm, int destination) {
 }
 
 void add_sync_steps(Expansion& expansion, int host, int vm, int source) {
-  const int epoch = get_epoch(expansion.state.get_version(host, vm));
-  for (Byte source_epoch = 0; source_epoch < kMaxEpochCount; ++source_epoch) {
-    if (expansion.state.requests[source][vm][source_epoch][epoch] != Request::kSyncing) {
+  const int location_index = get_location_index(expansion.state.get_version(host, vm));
+  for (Byte source_location_index = 0; source_location_index < kMaxLocationCount;
+       ++source_location_index) {
+    if (expansion.state.requests[source][vm][source_location_index][location_index] !=
+        Request::kSyncing) {
       continue;
     }
     // Any other request is granted only if its sender has no lease. A lease need not lapse.
-    const int sender = expansion.state.vms[source].locations[source_epoch].host;
+    const int sender = expansion.state.vms[source].locations[source_location_index].host;
     const bool is_informed =
-        has_bit(expansion.state.informed_requests[source][vm][source_epoch], epoch) ||
+        has_bit(expansion.state.informed_requests[source][vm][source_location_index],
+                location_index) ||
         !expansion.bounds.has_rule(Rule::kRefuseEarlierBoot);
     if (!is_informed && !is_drained(expansion.state, sender, host, source, vm)) {
       continue;
@@ -51,14 +54,14 @@ void add_sync_steps(Expansion& expansion, int host, int vm, int source) {
     State& next = expansion.add_step(is_informed ? StepKind::kProtocol : StepKind::kEnvironment,
                                      {"log sync (host, vm, source)", {host, vm, source}});
     next.hosts[host].ports[vm].unleased_hosts |= is_informed ? 0 : 1 << sender;
-    next.requests[source][vm][source_epoch][epoch] = Request::kLogged;
-    learn_version(next, host, source, 2 * source_epoch);
+    next.requests[source][vm][source_location_index][location_index] = Request::kLogged;
+    learn_version(next, host, source, 2 * source_location_index);
     Port& port = next.hosts[host].ports[vm];
-    if (get_epoch(next.get_version(host, source)) == source_epoch) {
+    if (get_location_index(next.get_version(host, source)) == source_location_index) {
       port.switched_sources |= 1 << source;
     }
     log_received_frames(port);
-    port.log.push_back({Record::kSynced, static_cast<Byte>(source), source_epoch});
+    port.log.push_back({Record::kSynced, static_cast<Byte>(source), source_location_index});
   }
 }
 
@@ -90,7 +93,7 @@ void add_end_step(Expansion& expansion, int host, int vm) {
 
 void apply_record(const Bounds& bounds, State& state, int host, int vm, const Record& record) {
   Port& port = state.hosts[host].ports[vm];
-  const int epoch = get_epoch(state.get_version(host, vm));
+  const int location_index = get_location_index(state.get_version(host, vm));
   switch (record.kind) {
     case Record::kReceived:
       if (port.grants[state.frames.items[record.first].source].exists == 0 ||
@@ -100,8 +103,8 @@ void apply_record(const Bounds& bounds, State& state, int host, int vm, const Re
       break;
     case Record::kUnsent:
       if (state.frames.items[record.first].destination == kBroadcast &&
-          has_restarted(state.vms[record.second], record.destination_epoch,
-                        get_epoch(state.get_version(host, record.second))) &&
+          has_restarted(state.vms[record.second], record.destination_location_index,
+                        get_location_index(state.get_version(host, record.second))) &&
           bounds.has_rule(Rule::kDiscardPulledBroadcasts)) {
         break;
       }
@@ -112,7 +115,7 @@ void apply_record(const Bounds& bounds, State& state, int host, int vm, const Re
       }
       break;
     case Record::kSynced:
-      if (Request& request = state.requests[record.first][vm][record.second][epoch];
+      if (Request& request = state.requests[record.first][vm][record.second][location_index];
           request == Request::kLogged) {
         request = Request::kSynced;
       }
@@ -121,7 +124,7 @@ void apply_record(const Bounds& bounds, State& state, int host, int vm, const Re
       port.routes[record.first].is_source_drained = 1;
       break;
     case Record::kEnd:
-      learn_version(state, host, vm, 2 * epoch + 1);
+      learn_version(state, host, vm, 2 * location_index + 1);
       break;
   }
 }
@@ -153,7 +156,7 @@ void add_old_host_steps(Expansion& expansion, int host, int vm) {
     for (const Copy& copy : port.unsent) {
       logging.log.push_back(
           {Record::kUnsent, copy.frame, copy.destination,
-           static_cast<Byte>(get_epoch(state.get_version(host, copy.destination)))});
+           static_cast<Byte>(get_location_index(state.get_version(host, copy.destination)))});
     }
     logging.unsent = {};
     logging.inherited_count = 0;
@@ -186,11 +189,11 @@ void add_new_host_steps(Expansion& expansion, int host, int vm) {
   }
   const Port& old_port = state.hosts[old_host].ports[vm];
   const bool has_locations = std::ranges::any_of(old_port.logged_locations, std::identity());
-  // A pull names its epoch, so it takes nothing from the log of a departure after an edit.
-  const bool has_later_log =
-      state.edit_count != 0 &&
-      get_epoch(state.get_version(old_host, vm)) > get_epoch(state.get_version(host, vm)) &&
-      state.is_departed(old_host, vm);
+  // A pull names its location, so it takes nothing from the log of a departure after an edit.
+  const bool has_later_log = state.edit_count != 0 &&
+                             get_location_index(state.get_version(old_host, vm)) >
+                                 get_location_index(state.get_version(host, vm)) &&
+                             state.is_departed(old_host, vm);
   if (!state.is_silent(old_host) && !has_later_log && (has_locations || old_port.log.size != 0)) {
     State& next = expansion.add_step(StepKind::kProtocol, {"pull (host, vm)", {host, vm, 0}});
     Port& source = next.hosts[old_host].ports[vm];
