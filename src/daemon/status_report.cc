@@ -218,6 +218,7 @@ std::string format_status_json(const StatusSources& sources) {
       {"vxlan_port", wire::get_vxlan_port()},
       {"underlay_mtu", config.underlay_mtu},
       {"dscp_classes", config.dscp_classes.get_values()},
+      {"offers_port_offloads", assignment && assignment->offers_port_offloads()},
       {"is_live", data_plane != nullptr},
       {"is_connected", !controller_endpoint.empty()},
       {"controller", controller_endpoint},
