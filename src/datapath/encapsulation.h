@@ -71,12 +71,16 @@ struct ValidatedFrame {
   static constexpr size_t kAddressesSize = 12;
 
   static ValidatedFrame from_bytes(wire::Bytes bytes) {
-    return {bytes, wire::load_mac(bytes.data()), wire::load_mac(bytes.data() + 6)};
+    // Two loads of 8 bytes, which both lie within the addresses.
+    constexpr uint64_t kMacMask = (uint64_t{1} << 48) - 1;
+    return {bytes, wire::load_big_endian<uint64_t>(bytes.data()) >> 16,
+            wire::load_big_endian<uint64_t>(bytes.data() + 4) & kMacMask};
   }
 
   void copy_addresses(uint8_t* output) const {
-    wire::store_mac(output, destination);
-    wire::store_mac(output + 6, source);
+    const wire::MacAddress source_mac = source;
+    wire::store_big_endian<uint64_t>(output, destination << 16 | source_mac >> 32);
+    wire::store_big_endian<uint32_t>(output + 8, source_mac);
   }
 
   /// Copies the first `size` bytes, which include the addresses.

@@ -15,6 +15,9 @@ using wire::MessageType;
 
 /// A busy peer is asked for a reply after this many frames, whatever the control budget says.
 constexpr uint16_t kHeartbeatFrameCount = 256;
+/// A peer with this much in copies is asked as soon as its last request is answered, so that the
+/// copies stay in the processor's caches.
+constexpr size_t kReportedByteCount = size_t{1} << 20;
 /// With two marker timeouts and protocol::kPathTimeout, a dead path is left within 200 ms.
 constexpr Duration kPathCheckInterval = 40ms;
 constexpr Duration kMaxPathCheckDelay = 6 * kPathCheckInterval;
@@ -143,6 +146,12 @@ void Peer::schedule_now() {
   }
 }
 
+void Peer::prefetch_protocol_state() const {
+  common::prefetch_object(this);
+  lanes_.prefetch_paths();
+  tracker_.prefetch_logs();
+}
+
 void Peer::on_timer(Time deadline) {
   if (deadline == offload_poll_at_) {
     offload_poll_at_ = kNever;
@@ -159,9 +168,15 @@ void Peer::on_timer(Time deadline) {
 }
 
 void Peer::on_batch_sent() {
+  const Time now = context_.now;
+  wire::FormatSet formats = 0;
   protocol::visit_lanes(std::exchange(unstamped_lanes_, 0), [&](uint8_t lane) {
-    on_lane_sent(lane, protocol::get_format(admissions_[lane].path), context_.now);
+    lanes_.on_sent(lane, now);
+    formats |= wire::to_set(protocol::get_format(admissions_[lane].path));
   });
+  for (; formats != 0; formats &= formats - 1) {
+    on_format_sent(static_cast<wire::Format>(std::countr_zero(formats)), now);
+  }
   if (context_.send_offload != nullptr && offload_poll_at_ == kNever &&
       (session_.is_unleased() || accepts_offload_)) {
     offload_poll_at_ = context_.now;
@@ -169,8 +184,7 @@ void Peer::on_batch_sent() {
   }
 }
 
-void Peer::on_lane_sent(uint8_t lane, wire::Format format, Time sent_at) {
-  lanes_.on_sent(lane, sent_at);
+void Peer::on_format_sent(wire::Format format, Time sent_at) {
   session_.on_sent(format, sent_at);
   // No stage waits for the frames to an exempt host.
   if (!inbound_.is_exempt()) {
@@ -224,9 +238,19 @@ void Peer::reset_heartbeat_countdown() {
       context_.now);
 }
 
+bool Peer::request_early_report(wire::Format format) {
+  if (session_.is_unleased() || session_.get_monitor(format).needs_reply() ||
+      context_.sent_packets.get_used_bytes() < kReportedByteCount ||
+      tracker_.get_byte_count() < kReportedByteCount) {
+    return false;
+  }
+  session_.request_lease(format);
+  return true;
+}
+
 void Peer::on_heartbeat_due(wire::Format format) {
   reset_heartbeat_countdown();
-  if (session_.request_heartbeat(format, context_.now) ||
+  if (session_.request_heartbeat(format, context_.now) || request_early_report(format) ||
       (may_pause_ && session_.is_silent(protocol::kFullWindowTimeout, context_.now) &&
        get_full_window_paths() != 0)) {
     schedule_now();
@@ -302,6 +326,7 @@ void Peer::select_paths() {
 }
 
 void Peer::run_protocol() {
+  prefetch_protocol_state();
   collect_offloaded_frames();
   is_ready_ = false;
   if (context_.now - flush_polled_at_ > kMaxHoldTime) {

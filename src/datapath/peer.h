@@ -3,6 +3,7 @@
 #include <optional>
 #include <queue>
 
+#include "common/prefetch.h"
 #include "datapath/leases/aliases.h"
 #include "datapath/transmitter.h"
 #include "datapath/transport/backlog.h"
@@ -75,12 +76,34 @@ class alignas(64) Peer final : private protocol::RequestSink {
            protocol::kLeaseDuration;
   }
 
-  /// Start loading what send() and on_frame_received() read.
-  void prefetch_for_send() const {
-    __builtin_prefetch(&renewal_times_);
-    __builtin_prefetch(&admissions_);
+  /// What send() and on_frame_received() read is a chain of dependent loads. Each step starts
+  /// loading one link, and reads those of the steps before, so a batch takes each in its own pass.
+  template <int kStep>
+  void prefetch_for_send(uint32_t flow_hash) const {
+    const uint8_t lane = select_lane(flow_hash);
+    if constexpr (kStep == 0) {
+      common::prefetch_line(&renewal_times_);
+      common::prefetch_line(&admissions_);
+      common::prefetch_line(&repair_sender_);
+      session_.prefetch_for_sent();
+      lanes_.get_lane(lane).prefetch_for_sent();
+      tracker_.prefetch_log_table();
+    } else if constexpr (kStep == 1) {
+      tracker_.prefetch_log_pointer(admissions_[lane].path);
+    } else if constexpr (kStep == 2) {
+      tracker_.prefetch_log(admissions_[lane].path);
+    } else {
+      tracker_.prefetch_ring_end(admissions_[lane].path);
+    }
   }
-  void prefetch_for_receive() const { __builtin_prefetch(&may_be_unmanaged_); }
+  template <int kStep>
+  void prefetch_for_receive(const InboundPacket& packet) const {
+    if constexpr (kStep == 0) {
+      common::prefetch_line(&may_be_unmanaged_);
+    } else {
+      prefetch_frame_record<kStep - 1>(inbound_, packet);
+    }
+  }
 
   static uint8_t select_lane(uint32_t flow_hash) { return flow_hash % wire::kLaneCount; }
   /// The lanes that `frame` may take on a host without DSCP classes. Moves name lanes in that way.
@@ -94,21 +117,13 @@ class alignas(64) Peer final : private protocol::RequestSink {
     return protocol::get_port_index(lanes_.get_lane(lane).get_path());
   }
 
-  [[gnu::always_inline]] void send(const std::shared_ptr<const Encapsulation>& encapsulation,
-                                   const ValidatedFrame& frame, uint32_t broadcast_id = 0) {
-    const wire::FlowInfo flow = wire::classify_flow(frame.bytes);
-    const uint32_t flow_hash = get_flow_hash(encapsulation->source, flow);
-    const uint8_t lane = select_lane(flow_hash);
-    const Admission admission = admissions_[lane];
-    const wire::Format format = protocol::get_format(admission.path);
-    const PrebuiltHeader& header = encapsulation->tagged[format];
-    if (wire::kOuterHeaderSize + header.size + frame.bytes.size() <= admission.max_outer_size &&
-        context_.now < renewal_times_[format] && !context_.is_uplink_stalled) [[likely]] {
-      transmit_frame(lane, encapsulation, header, frame, flow.ecn);
-    } else {
-      send_on_slow_path(encapsulation, frame, flow_hash, broadcast_id);
-    }
+  void send(const std::shared_ptr<const Encapsulation>& encapsulation, const ValidatedFrame& frame,
+            uint32_t broadcast_id = 0) {
+    send(encapsulation, frame, wire::classify_flow(frame.bytes), broadcast_id);
   }
+  /// `flow` is that of `frame`.
+  void send(const std::shared_ptr<const Encapsulation>& encapsulation, const ValidatedFrame& frame,
+            const wire::FlowInfo& flow, uint32_t broadcast_id = 0);
 
   /// Sends a frame to one VM, even if it has a group address.
   void send_to(wire::MacAddress destination,
@@ -236,7 +251,7 @@ class alignas(64) Peer final : private protocol::RequestSink {
 
   [[gnu::always_inline]] void transmit_frame(
       uint8_t lane, const std::shared_ptr<const Encapsulation>& encapsulation,
-      const PrebuiltHeader& header, ValidatedFrame frame, uint8_t ecn) {
+      const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn) {
     if (frame.source == encapsulation->source.mac) [[likely]] {
       transmit_encoded_frame(lane, encapsulation, header, frame, ecn);
     } else {
@@ -248,42 +263,14 @@ class alignas(64) Peer final : private protocol::RequestSink {
                              const std::shared_ptr<const Encapsulation>& encapsulation,
                              const PrebuiltHeader& header, ValidatedFrame frame, uint8_t ecn);
 
-  [[gnu::always_inline]] void transmit_encoded_frame(
-      uint8_t lane, const std::shared_ptr<const Encapsulation>& encapsulation,
-      const PrebuiltHeader& header, const ValidatedFrame& frame, uint8_t ecn) {
-    const protocol::PathId path = admissions_[lane].path;
-    if (get_offloaded_lanes() != 0 && !session_.is_unleased()) [[unlikely]] {
-      // The records of the flow's earlier frames must precede that of this one.
-      context_.send_offload->collect_packets();
-    }
-    const wire::MutableBytes sent_header =
-        transmitter_.add_frame(address_, protocol::get_port_index(path), protocol::get_format(path),
-                               header, frame, ecn, session_.is_unleased());
-    if (encapsulation->has_loss_repair || repair_sender_ != nullptr) [[unlikely]] {
-      number_frame(path, encapsulation, sent_header, frame);
-    }
-    if (unstamped_lanes_ == 0) {
-      transmitter_.notify_after_flush(*this);
-      session_.prefetch_for_sent();
-    }
-    lanes_.get_lane(lane).prefetch_for_sent();
-    unstamped_lanes_ |= 1U << lane;
-    const size_t outer_size = wire::kOuterHeaderSize + header.size + frame.bytes.size();
-    track_packet(path,
-                 {.encapsulation = encapsulation.get(),
-                  .sent_at = context_.now,
-                  .frame_size = static_cast<uint32_t>(frame.bytes.size()),
-                  .lane = lane,
-                  .outer_size = static_cast<uint16_t>(outer_size)},
-                 frame);
-    if (--heartbeat_countdown_ == 0) [[unlikely]] {
-      on_heartbeat_due(protocol::get_format(path));
-    }
-    transmitter_.flush_if_full();
-  }
+  void transmit_encoded_frame(size_t lane,
+                              const std::shared_ptr<const Encapsulation>& encapsulation,
+                              const PrebuiltHeader& header, const ValidatedFrame& frame,
+                              uint8_t ecn);
 
   /// `frame` is what is copied of `packet`.
-  void track_packet(protocol::PathId path, const SentPacket& packet, const ValidatedFrame& frame) {
+  [[gnu::always_inline]] void track_packet(protocol::PathId path, const SentPacket& packet,
+                                           const ValidatedFrame& frame) {
     if (tracker_.add_packet(path, packet, frame) &&
         timer_deadline_ > context_.now + LargeFrameCheck::kConfirmationDelay) {
       schedule_now();
@@ -309,13 +296,18 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Call before a decision that depends on the frames that have been sent.
   void collect_offloaded_frames();
   void on_offloaded_frames(uint8_t lane, uint32_t frame_count, protocol::Time sent_at);
-  void on_lane_sent(uint8_t lane, wire::Format format, protocol::Time sent_at);
+  /// Follows LaneTable::on_sent().
+  void on_format_sent(wire::Format format, protocol::Time sent_at);
   /// No further frame of `lane` is sent without run_protocol().
   void close_lane(uint8_t lane);
 
   void send_request(const wire::ControlMessage& request) override;
   void schedule_now();
+  /// Starts loading all that a request or a reply makes run_protocol() read.
+  void prefetch_protocol_state() const;
   void reset_heartbeat_countdown();
+  /// Returns true if it has requested a reply that frees many copies.
+  bool request_early_report(wire::Format format);
   void on_heartbeat_due(wire::Format format);
   /// A lease reply reports the paths, so one is requested soon after every frame, budget allowing.
   void schedule_path_check();

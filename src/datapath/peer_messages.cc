@@ -122,6 +122,7 @@ void Peer::on_stage_notice(const wire::ControlMessage& notice) {
 }
 
 void Peer::on_reply(const wire::ControlMessage& reply) {
+  prefetch_protocol_state();
   collect_offloaded_frames();
   lanes_.collect_send_times();
   const Time now = context_.now;

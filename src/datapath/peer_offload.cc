@@ -77,7 +77,7 @@ void Peer::collect_offloaded_frames() {
     context_.update_time();
     track_packet(
         offloaded_lanes_->get_grant(lane).path,
-        {.sent_at = context_.now, .lane = lane, .is_offloaded = true, .frame_count = frame_count},
+        {.sent_at = context_.now, .frame_count = frame_count, .lane = lane, .is_offloaded = true},
         {});
     on_offloaded_frames(lane, frame_count, context_.now);
   });
@@ -91,9 +91,9 @@ void Peer::on_offloaded_packet(const OffloadedPacket& packet) {
   const Time sent_at =
       std::max(packet.sent_at, offloaded_lanes_->get_collected_until() + Duration(1));
   SentPacket record = {.sent_at = sent_at,
+                       .frame_count = packet.segment_count,
                        .lane = packet.lane,
-                       .is_offloaded = true,
-                       .frame_count = packet.segment_count};
+                       .is_offloaded = true};
   ValidatedFrame frame = {};
   // The frame's VM may have been removed since.
   const Vm* source =
@@ -113,7 +113,8 @@ void Peer::on_offloaded_packet(const OffloadedPacket& packet) {
 
 void Peer::on_offloaded_frames(uint8_t lane, uint32_t frame_count, Time sent_at) {
   const wire::Format format = protocol::get_format(offloaded_lanes_->get_grant(lane).path);
-  on_lane_sent(lane, format, sent_at);
+  lanes_.on_sent(lane, sent_at);
+  on_format_sent(format, sent_at);
   if (context_.now >= renewal_times_[format] && !session_.is_unleased()) {
     session_.on_lease_used(format, context_.now);
     schedule_now();

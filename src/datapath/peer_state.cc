@@ -1,4 +1,5 @@
 // Peer's part of a handover.
+#include "datapath/compat/frame_hashes.h"
 #include "datapath/held_frame_codec.h"
 #include "datapath/peer.h"
 

@@ -72,6 +72,7 @@ class Pipeline final : private MoveForwarder {
     wire::TunnelHeader header;
     Vm* source;
     Vm* destination;
+    uint64_t source_hash;
   };
 
   /// A received frame as its guest sent it. Either VM may be null.
@@ -99,7 +100,11 @@ class Pipeline final : private MoveForwarder {
   /// before the frame that would raise its cost above that of `max_copy_count` unicast frames.
   size_t forward_port_batch(LocalPort& port, size_t max_copy_count);
   /// `destination` is the VM with the frame's destination MAC, or null.
-  void forward(Vm& source, Vm* destination, const ValidatedFrame& frame);
+  void forward(Vm& source, Vm* destination, const ValidatedFrame& frame,
+               const wire::FlowInfo& flow);
+  /// Runs the steps of Peer::prefetch_for_send() or prefetch_for_receive() over a batch.
+  void prefetch_destinations(std::span<Vm* const> destinations) const;
+  void prefetch_sources(std::span<const DecodedPacket> batch) const;
   /// Offers the classifier the later frames between the addresses of `frame`, which forward() has
   /// given to the peer of `destination`.
   void offer_route(Vm& source, const Vm& destination, const ValidatedFrame& frame);
@@ -184,6 +189,7 @@ class Pipeline final : private MoveForwarder {
   // Batches live here because constructing them would cost every empty poll.
   std::array<wire::Bytes, kBatchSize> port_frames_;
   std::array<ValidatedFrame, kBatchSize> valid_frames_;
+  std::array<wire::FlowInfo, kBatchSize> flows_;
   std::array<InboundPacket, kBatchSize> inbound_packets_;
   std::array<DecodedPacket, kBatchSize> decoded_packets_;
   std::array<std::pair<Annotation, OwnedFrame>, kBatchSize> annotated_frames_;

@@ -10,6 +10,9 @@ namespace overlay::datapath {
 /// The hosts that a broadcast reaches in one poll: about 100 microseconds on a kernel uplink.
 constexpr size_t kBroadcastStepSize = 8;
 
+/// The state of this many peers stays in the processor's caches without a prefetch.
+constexpr size_t kMaxCachedPeerCount = 8;
+
 inline bool has_valid_size(wire::Bytes frame) {
   return frame.size() >= wire::kEthernetHeaderSize && frame.size() <= wire::kMaxFrameSize;
 }

@@ -88,7 +88,9 @@ bool Pipeline::read_uplink_backlog(std::optional<uint64_t>& token) {
       DecodedPacket& decoded = decoded_packets_[index];
       if (decode_packet(packets[index], decoded.header)) [[likely]] {
         decoded.packet = &packets[index];
-        tables.prefetch_vm({decoded.header.vni, wire::load_mac(&decoded.header.frame[6])});
+        decoded.source_hash = VmIndex<Vm>::hash_key(
+            {decoded.header.vni, ValidatedFrame::from_bytes(decoded.header.frame).source});
+        tables.get_vm_index().prefetch_bucket(decoded.source_hash);
       } else {
         decoded.packet = nullptr;
         has_invalid_packet = true;
@@ -103,18 +105,48 @@ bool Pipeline::read_uplink_backlog(std::optional<uint64_t>& token) {
   return batch;
 }
 
-void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
-  const std::span<DecodedPacket> batch = decode_packets(packets);
-  for (DecodedPacket& decoded : batch) {
-    const ValidatedFrame frame = ValidatedFrame::from_bytes(decoded.header.frame);
-    decoded.source = tables.find_vm({decoded.header.vni, frame.source});
-    decoded.destination = tables.find_vm({decoded.header.vni, frame.destination});
-    __builtin_prefetch(decoded.source);
-  }
+void Pipeline::prefetch_sources(std::span<const DecodedPacket> batch) const {
+  struct Source {
+    const Peer* peer;
+    const InboundPacket* packet;
+  };
+  std::array<Source, kBatchSize> sources;
+  size_t count = 0;
   for (const DecodedPacket& decoded : batch) {
     if (decoded.source != nullptr && decoded.source->peer != nullptr) {
-      decoded.source->peer->prefetch_for_receive();
+      decoded.source->peer->prefetch_for_receive<0>(*decoded.packet);
+      sources[count++] = {decoded.source->peer, decoded.packet};
     }
+  }
+  for (const auto& [peer, packet] : std::span(sources).first(count)) {
+    peer->prefetch_for_receive<1>(*packet);
+  }
+  for (const auto& [peer, packet] : std::span(sources).first(count)) {
+    peer->prefetch_for_receive<2>(*packet);
+  }
+}
+
+void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
+  const std::span<DecodedPacket> batch = decode_packets(packets);
+  const VmIndex<Vm>& vm_index = tables.get_vm_index();
+  for (DecodedPacket& decoded : batch) {
+    decoded.source = vm_index.guess_entry(decoded.source_hash);
+    common::prefetch_line(decoded.source);
+  }
+  for (DecodedPacket& decoded : batch) {
+    // A host has few destinations, so their entries are cached.
+    const VmKey key = {decoded.header.vni,
+                       ValidatedFrame::from_bytes(decoded.header.frame).destination};
+    decoded.destination =
+        vm_index.confirm_entry(vm_index.guess_entry(VmIndex<Vm>::hash_key(key)), key);
+  }
+  for (DecodedPacket& decoded : batch) {
+    decoded.source = vm_index.confirm_entry(
+        decoded.source,
+        {decoded.header.vni, ValidatedFrame::from_bytes(decoded.header.frame).source});
+  }
+  if (tables.get_peers().size() > kMaxCachedPeerCount) {
+    prefetch_sources(batch);
   }
   SenderLimits& limits = control.get_sender_limits();
   if (limits.is_measuring()) [[unlikely]] {
@@ -125,7 +157,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     }
   }
   limits.finish_batch(packets.size());
-  for (const auto& [packet, header, source, destination] : batch) {
+  for (const auto& [packet, header, source, destination, source_hash] : batch) {
     if (header.is_control) [[unlikely]] {
       // A marker's reply promises that the frames before it are with their guests.
       ports.flush();

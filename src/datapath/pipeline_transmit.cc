@@ -8,6 +8,9 @@
 namespace overlay::datapath {
 namespace {
 
+/// In frames.
+constexpr size_t kBodyPrefetchDistance = 2;
+
 /// False for a frame that the host's own stack can have sent. A gateway's port accepts any source
 /// address, and a device above it sends MLD, IGMP, LLDP and the like as soon as it is up.
 bool is_from_guest(const Vm& source, const ValidatedFrame& frame) {
@@ -44,7 +47,8 @@ size_t get_broadcast_cost(const Vm& source) {
 }  // namespace
 
 [[gnu::always_inline]] inline void Pipeline::forward(Vm& source, Vm* destination,
-                                                     const ValidatedFrame& frame) {
+                                                     const ValidatedFrame& frame,
+                                                     const wire::FlowInfo& flow) {
   if (wire::is_multicast(frame.destination)) [[unlikely]] {
     forward_broadcast(source, frame);
     return;
@@ -64,7 +68,7 @@ size_t get_broadcast_cost(const Vm& source) {
   if (destination->peer != nullptr) {
     if (control.get_sender_limits().admit_frame(*destination->peer, source, frame.source))
         [[likely]] {
-      destination->peer->send(source.encapsulation, frame);
+      destination->peer->send(source.encapsulation, frame, flow);
       if (kernel_sender.is_enabled()) {
         offer_route(source, *destination, frame);
       }
@@ -137,10 +141,36 @@ bool Pipeline::check_source(const Vm& source, wire::MacAddress mac) {
   return is_valid;
 }
 
+void Pipeline::prefetch_destinations(std::span<Vm* const> destinations) const {
+  struct Flow {
+    const Peer* peer;
+    uint32_t hash;
+  };
+  std::array<Flow, kBatchSize> flows;
+  size_t count = 0;
+  for (size_t index = 0; index < destinations.size(); ++index) {
+    if (destinations[index] != nullptr && destinations[index]->peer != nullptr) {
+      destinations[index]->peer->prefetch_for_send<0>(flows_[index].hash);
+      flows[count++] = {destinations[index]->peer, flows_[index].hash};
+    }
+  }
+  for (const auto& [peer, hash] : std::span(flows).first(count)) {
+    peer->prefetch_for_send<1>(hash);
+  }
+  for (const auto& [peer, hash] : std::span(flows).first(count)) {
+    peer->prefetch_for_send<2>(hash);
+  }
+  for (const auto& [peer, hash] : std::span(flows).first(count)) {
+    peer->prefetch_for_send<3>(hash);
+  }
+}
+
 size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
                                 size_t max_copy_count) {
   const VmKey source_key = source.key;
   size_t valid_count = 0;
+  const VmIndex<Vm>& vm_index = tables.get_vm_index();
+  std::array<uint64_t, kBatchSize> hashes;
   uint64_t annotated_mask = 0;
   size_t consumed_count = 0;
   const ExtraAddresses& extra_addresses = source.network->extra_addresses;
@@ -172,19 +202,25 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
       }
       annotated_mask |= uint64_t{is_annotated} << valid_count;
     }
-    tables.prefetch_vm({source_key.vni, frame.destination});
+    hashes[valid_count] = VmIndex<Vm>::hash_key({source_key.vni, frame.destination});
+    vm_index.prefetch_bucket(hashes[valid_count]);
     valid_frames_[valid_count++] = frame;
   }
   may_split_broadcast_ = valid_count == 1 && max_copy_count <= kBatchSize;
   std::array<Vm*, kBatchSize> destinations;
   for (size_t index = 0; index < valid_count; ++index) {
-    destinations[index] = tables.find_vm({source_key.vni, valid_frames_[index].destination});
-    __builtin_prefetch(destinations[index]);
+    destinations[index] = vm_index.guess_entry(hashes[index]);
+    common::prefetch_line(destinations[index]);
   }
-  for (const Vm* destination : std::span(destinations).first(valid_count)) {
-    if (destination != nullptr && destination->peer != nullptr) {
-      destination->peer->prefetch_for_send();
-    }
+  for (size_t index = 0; index < valid_count; ++index) {
+    flows_[index] = wire::classify_flow(valid_frames_[index].bytes);
+  }
+  for (size_t index = 0; index < valid_count; ++index) {
+    destinations[index] = vm_index.confirm_entry(
+        destinations[index], {source_key.vni, valid_frames_[index].destination});
+  }
+  if (tables.get_peers().size() > kMaxCachedPeerCount) {
+    prefetch_destinations(std::span(destinations).first(valid_count));
   }
   if (source.is_moving &&
       std::ranges::any_of(std::span(valid_frames_).first(valid_count), [&](const auto& frame) {
@@ -192,13 +228,16 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
       })) [[unlikely]] {
     moves.on_guest_frames(source);
   }
-  for (size_t index = 0; index < valid_count; ++index) {
+  for (size_t index = 0, prefetched_count = 0; index < valid_count; ++index) {
     if ((annotated_mask >> index & 1) != 0) [[unlikely]] {
       forward_annotated_frame(source, index);
       continue;
     }
-    prefetch_body(valid_frames_[index].bytes);
-    forward(source, destinations[index], valid_frames_[index]);
+    for (; prefetched_count < std::min(index + kBodyPrefetchDistance + 1, valid_count);
+         ++prefetched_count) {
+      prefetch_body(valid_frames_[prefetched_count].bytes);
+    }
+    forward(source, destinations[index], valid_frames_[index], flows_[index]);
   }
   return consumed_count;
 }
@@ -257,7 +296,8 @@ void Pipeline::forward_to_extra_address(Vm& source, const ValidatedFrame& frame)
       continue;
     }
     if (receiver->peer != nullptr) {
-      forward(source, receiver, direct_shared_frame(*receiver, frame));
+      const ValidatedFrame copy = direct_shared_frame(*receiver, frame);
+      forward(source, receiver, copy, wire::classify_flow(copy.bytes));
     } else {
       forward_to_vm(source, *receiver, frame);
     }

@@ -263,7 +263,7 @@ void Tables::set_vm(const schema::Vm& entry, VmListener& listener) {
     vm = std::make_unique<Vm>();
     vm->key = {entry.vni(), entry.mac()};
     vm->network = &network;
-    vm_index_[vm->key] = vm.get();
+    vm_index_.insert_entry(*vm);
   } else if (!std::ranges::equal(vm->extra_macs, entry.extra_macs())) {
     on_addresses_changing(*vm);
   }
@@ -328,7 +328,7 @@ void Tables::remove_vm(Vm& vm, VmListener& listener) {
   on_location_changing(vm);
   listener.on_vm_removed(vm);
   set_local(vm, false);
-  vm_index_.erase(vm.key);
+  vm_index_.erase_entry(vm);
   vm.network->extra_addresses.remove_vm(vm);
   vm.network->are_members_current = false;
   vm.network->vms.erase(wire::MacAddress(vm.key.mac));

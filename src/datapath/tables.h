@@ -7,6 +7,7 @@
 #include "datapath/membership/extra_addresses.h"
 #include "datapath/peer.h"
 #include "datapath/policy.h"
+#include "datapath/vm_index.h"
 #include "protocol/migration/placement.h"
 
 namespace overlay::datapath {
@@ -94,10 +95,8 @@ class Tables {
   /// The tables of `peer` say so at `revision`. If this host's are older, that overrides them.
   void learn_owner(Peer& peer, bool is_unmanaged, uint64_t revision);
 
-  [[gnu::always_inline]] Vm* find_vm(VmKey key) const {
-    const auto entry = vm_index_.find(key, KeyHash()(key));
-    return entry == vm_index_.end() ? nullptr : entry->second;
-  }
+  Vm* find_vm(VmKey key) const { return vm_index_.find_entry(key); }
+  const VmIndex<Vm>& get_vm_index() const { return vm_index_; }
 
   /// The VM that has sent a frame without an alias from `address` on `host`, or null. A primary
   /// address gives its VM on any host.
@@ -112,8 +111,6 @@ class Tables {
 
   /// True if a VM of this host may send from another address than its primary one.
   bool has_local_further_addresses() const;
-
-  void prefetch_vm(VmKey key) const { vm_index_.prefetch(key); }
 
   Peer* find_peer(wire::Ipv4Address address) const {
     const auto entry = peers_.find(address);
@@ -145,17 +142,6 @@ class Tables {
   std::function<void(wire::Ipv4Address)> on_peer_removed = [](wire::Ipv4Address) {};
 
  private:
-  /// One multiplication. Only the inventory inserts keys, so a guest cannot force collisions.
-  struct KeyHash {
-    size_t operator()(VmKey key) const {
-      const __uint128_t product =
-          __uint128_t{key.mac ^ uint64_t{key.vni} << 40} * 0x9E3779B97F4A7C15;
-      return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
-    }
-  };
-
-  using VmIndex = absl::flat_hash_map<VmKey, Vm*, KeyHash>;
-
   struct StagedEntries {
     uint64_t revision = 0;
     /// The progress through the update's `hosts` and `vms`.
@@ -164,7 +150,7 @@ class Tables {
     absl::btree_map<wire::Ipv4Address, std::unique_ptr<Peer>> peers;
     absl::btree_map<uint32_t, std::unique_ptr<Network>> networks;
     /// The successor of `vm_index_`.
-    VmIndex vm_index;
+    VmIndex<Vm> vm_index;
   };
 
   /// Returns false if set_vm() must add the VM.
@@ -205,7 +191,7 @@ class Tables {
   /// By peer: the `revision` of override_owner().
   absl::btree_map<wire::Ipv4Address, uint64_t> owner_override_revisions_;
   absl::btree_map<uint32_t, std::unique_ptr<Network>> networks_;
-  VmIndex vm_index_;
+  VmIndex<Vm> vm_index_;
   std::unique_ptr<StagedEntries> staged_;
   schema::WitnessList witness_list_;
   uint64_t revision_ = 0;

@@ -34,8 +34,8 @@ void Tables::start_staging(const schema::TableUpdate& update) {
     staged_.reset();
     return;
   }
-  staged_->vm_index.reserve(vm_index_.size() + update.vms_size());
-  staged_->vm_index.insert(vm_index_.begin(), vm_index_.end());
+  staged_->vm_index = vm_index_;
+  staged_->vm_index.reserve_entries(vm_index_.get_entry_count() + update.vms_size());
 }
 
 bool Tables::stage_slice(const schema::TableUpdate& update) {
@@ -67,7 +67,8 @@ bool Tables::stage_vm(const schema::Vm& entry) {
   const auto staged_peer = staged_->peers.find(host);
   Peer* peer = staged_peer != staged_->peers.end() ? staged_peer->second.get() : find_peer(host);
   // Any other VM has effects beyond its own entry.
-  if (network == staged_->networks.end() || peer == nullptr || placement.is_moving() ||
+  if (network == staged_->networks.end() || peer == nullptr ||
+      network->second->vms.contains(entry.mac()) || placement.is_moving() ||
       placement.awaits_acknowledgements() || entry.is_gateway() || entry.extra_macs_size() != 0 ||
       entry.tags_size() > int{wire::kMaxTagCount}) {
     return false;
@@ -79,7 +80,7 @@ bool Tables::stage_vm(const schema::Vm& entry) {
   vm.key = {entry.vni(), entry.mac()};
   vm.tags.assign(entry.tags().begin(), entry.tags().end());
   vm.placement = std::move(placement);
-  staged_->vm_index[vm.key] = &vm;
+  staged_->vm_index.insert_entry(vm);
   return true;
 }
 

@@ -16,22 +16,29 @@ class Transmitter {
 
   /// `frame.bytes` must stay readable until flush(). Returns the packet's tunnel header. Call
   /// flush_if_full() next.
-  wire::MutableBytes add_frame(wire::Ipv4Address destination, uint8_t lane, wire::Format format,
-                               const PrebuiltHeader& header, const ValidatedFrame& frame,
-                               uint8_t ecn, bool is_unleased) {
+  [[gnu::always_inline]] wire::MutableBytes add_frame(wire::Ipv4Address destination, uint8_t lane,
+                                                      wire::Format format,
+                                                      const PrebuiltHeader& header,
+                                                      const ValidatedFrame& frame, uint8_t ecn,
+                                                      bool is_unleased) {
     OutboundPacket& packet = batch_[batch_size_++];
+    const size_t header_size = header.size;
+    ++context_.counters[get_format_counter(kSentVxlan, format)];
+    packet.traffic_class = context_.config.dscp_classes.get_port_dscp(lane) << 2 | ecn;
     packet.body = frame.bytes.subspan(ValidatedFrame::kAddressesSize);
     packet.destination = destination;
     packet.lane = lane;
     packet.format = format;
     packet.is_unleased = is_unleased;
     packet.is_control = false;
-    packet.traffic_class = context_.config.dscp_classes.get_port_dscp(lane) << 2 | ecn;
-    packet.header_size = header.size + ValidatedFrame::kAddressesSize;
-    std::memcpy(packet.header.data(), header.bytes.data(), header.bytes.size());
-    frame.copy_addresses(&packet.header[header.size]);
-    ++context_.counters[get_format_counter(kSentVxlan, format)];
-    return {packet.header.data(), header.size};
+    packet.header_size = header_size + ValidatedFrame::kAddressesSize;
+    constexpr size_t kUsualSize = 32;
+    std::memcpy(packet.header.data(), header.bytes.data(), kUsualSize);
+    if (header_size > kUsualSize) [[unlikely]] {
+      std::memcpy(packet.header.data(), header.bytes.data(), header.bytes.size());
+    }
+    frame.copy_addresses(&packet.header[header_size]);
+    return {packet.header.data(), header_size};
   }
 
   void flush_if_full() {

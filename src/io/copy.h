@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "common/cpu_hints.h"
+#include "common/prefetch.h"
 #include "wire/copy.h"
 
 namespace overlay::io {
@@ -20,7 +21,7 @@ template <Access kAccess>
   if constexpr (kAccess == Access::kWrite) {
     common::prefetch_for_write(address);
   } else {
-    __builtin_prefetch(address);
+    common::prefetch_line(address);
   }
 }
 

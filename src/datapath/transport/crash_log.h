@@ -21,8 +21,12 @@ class EntryRing {
 
   /// The result is overwritten by a later call.
   Entry& append(const Entry& entry) {
+    return append_in_place([&](Entry& slot) { slot = entry; });
+  }
+  /// The same for the entry that `fill` writes.
+  Entry& append_in_place(const auto& fill) {
     Entry& slot = entries_[appended_count_ % kSize];
-    slot = entry;
+    fill(slot);
     std::atomic_signal_fence(std::memory_order_release);
     ++appended_count_;
     return slot;

@@ -53,20 +53,22 @@ DeliveryTracker::~DeliveryTracker() {
     SentRing& ring = logs_[path]->ring;
     // After an orderly stop, the next process settles the large frames too.
     for (SentPacket* packet = ring.head; packet != nullptr; packet = packet->next) {
-      packet->crash_entry = nullptr;
+      store_.take_crash_entry(*packet);
     }
     store_.free_packets(ring, nullptr);
   });
 }
 
-DeliveryTracker::PathLog& DeliveryTracker::get_log(PathId path) {
-  if (!protocol::has_path(logged_paths_, path)) [[unlikely]] {
-    logged_paths_ |= to_path_set(path);
-    logs_.resize(protocol::kPathCount);
-    logs_[path] = std::make_unique<PathLog>();
-    logs_[path]->ring.base_count = count_seed_ != 0 ? std::optional(count_seed_) : std::nullopt;
-  }
+DeliveryTracker::PathLog& DeliveryTracker::add_log(PathId path) {
+  logged_paths_ |= to_path_set(path);
+  logs_.resize(protocol::kPathCount);
+  logs_[path] = std::make_unique<PathLog>();
+  logs_[path]->ring.base_count = count_seed_ != 0 ? std::optional(count_seed_) : std::nullopt;
   return *logs_[path];
+}
+
+void DeliveryTracker::prefetch_logs() const {
+  visit_paths(logged_paths_, [&](PathId path) { common::prefetch_object(logs_[path].get()); });
 }
 
 std::optional<Time> DeliveryTracker::find_send_time(PathId path, wire::Bytes quote) const {
@@ -109,30 +111,11 @@ PathSet DeliveryTracker::get_unrepeatable_paths(Time now) const {
   return paths;
 }
 
-bool DeliveryTracker::add_packet(PathId path, SentPacket packet, const ValidatedFrame& frame) {
-  PathLog& log = get_log(path);
-  SentRing& ring = log.ring;
-  log.base = std::max(log.base, Base::kExact);
-  if (packet.is_offloaded) {
-    advance_time(packet.sent_at, ring.tail != nullptr ? ring.tail->sent_at : kDistantPast);
-    log.offloaded_at = packet.sent_at;
-  }
-  packet.is_unleased = session_.is_unleased();
-  packet.outer_size = packet.is_unleased ? 0 : packet.outer_size;
-  SentPacket& added = store_.add_packet(ring, packet, frame);
-  if (!added.has_body()) {
-    ring.uncopied_until = added.sent_at;
-  }
-  const bool is_large = added.is_large();
-  if (is_large) {
-    added.crash_entry = store_.add_crash_entry(added.describe_frame(peer_, path));
-  }
-  store_.enforce_capacity();
-  while (session_.is_unleased() && store_.get_used_bytes() > kSmallCapacityBytes &&
+void DeliveryTracker::limit_unleased_ring(SentRing& ring) {
+  while (store_.get_used_bytes() > kSmallCapacityBytes &&
          ring.byte_count > kSmallCapacityBytes / wire::kLaneCount) {
     store_.evict_packet(ring);
   }
-  return is_large && ring.large_packet_count == 1;
 }
 
 void DeliveryTracker::mark_repeat(PathId path) {
@@ -258,6 +241,7 @@ bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& re
 
 DeliveryTracker::LeaseVerdict DeliveryTracker::on_lease_reply(const paths::Status& status,
                                                               Time request_time, Time now) {
+  visit_paths(logged_paths_, [&](PathId path) { logs_[path]->ring.prefetch_for_report(); });
   if (std::exchange(count_seed_, status.count_seed()) != status.count_seed()) {
     count_seed_received_at_ = now;
     visit_paths(logged_paths_, [&](PathId path) {
@@ -520,9 +504,9 @@ void DeliveryTracker::restore(const state::DeliveryTracker& saved, const HeldFra
                         {.encapsulation = encapsulation.get(),
                          .sent_at = sent_at,
                          .frame_size = static_cast<uint32_t>(frame.bytes.size()),
+                         .outer_size = static_cast<uint16_t>(saved_copy.outer_size()),
                          .lane = static_cast<uint8_t>(saved_copy.lane()),
-                         .is_offloaded = saved_copy.is_offloaded(),
-                         .outer_size = static_cast<uint16_t>(saved_copy.outer_size())},
+                         .is_offloaded = saved_copy.is_offloaded()},
                         frame);
     }
   }

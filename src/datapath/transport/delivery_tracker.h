@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "common/prefetch.h"
 #include "datapath/transport/delivery_report.h"
 #include "datapath/transport/size_losses.h"
 
@@ -56,7 +57,47 @@ class DeliveryTracker {
   protocol::PathSet get_unrepeatable_paths(protocol::Time now) const;
 
   /// `frame` is what is copied of `packet`. Returns true if that is the ring's only large one.
-  bool add_packet(protocol::PathId path, SentPacket packet, const ValidatedFrame& frame);
+  [[gnu::always_inline]] bool add_packet(protocol::PathId path, SentPacket packet,
+                                         const ValidatedFrame& frame) {
+    PathLog& log = get_log(path);
+    SentRing& ring = log.ring;
+    log.base = std::max(log.base, Base::kExact);
+    if (packet.is_offloaded) {
+      protocol::advance_time(packet.sent_at,
+                             ring.tail != nullptr ? ring.tail->sent_at : protocol::kDistantPast);
+      log.offloaded_at = packet.sent_at;
+    }
+    packet.is_unleased = session_.is_unleased();
+    packet.outer_size = packet.is_unleased ? 0 : packet.outer_size;
+    SentPacket& added = store_.add_packet(ring, packet, frame);
+    if (frame.bytes.size() != packet.frame_size || frame.bytes.empty() || packet.frame_count != 1) {
+      ring.uncopied_until = packet.sent_at;
+    }
+    const bool is_large = packet.is_large();
+    if (is_large) {
+      store_.add_crash_entry(added, peer_, path, ValidatedFrame(frame));
+    }
+    store_.enforce_capacity();
+    if (packet.is_unleased) [[unlikely]] {
+      limit_unleased_ring(ring);
+    }
+    return is_large && ring.large_packet_count == 1;
+  }
+  /// Each starts loading one link of the chain that add_packet() follows, and reads the one before.
+  void prefetch_log_table() const { common::prefetch_line(&logs_); }
+  void prefetch_log_pointer(protocol::PathId path) const {
+    if (!logs_.empty()) {
+      common::prefetch_line(&logs_[path]);
+    }
+  }
+  void prefetch_log(protocol::PathId path) const { common::prefetch_line(find_log(path)); }
+  void prefetch_ring_end(protocol::PathId path) const {
+    if (const PathLog* log = find_log(path)) {
+      log->ring.prefetch_for_append();
+    }
+  }
+  /// Starts loading the logs of all paths, whose cache misses would otherwise follow each other.
+  void prefetch_logs() const;
   /// The frame that was last added to `path` repeats a lost one.
   void mark_repeat(protocol::PathId path);
   /// Protects the rings of `paths`, and of no others, from eviction.
@@ -107,7 +148,9 @@ class DeliveryTracker {
     kUnverified,
   };
 
-  struct PathLog {
+  /// What add_packet() uses shares the first cache line.
+  struct alignas(64) PathLog {
+    Base base = Base::kUnused;
     SentRing ring;
     /// The last delivered frame before the ring, and when it was sent.
     DeliveryReport::Key acknowledged_key;
@@ -122,10 +165,18 @@ class DeliveryTracker {
     protocol::Time mismatched_at = protocol::kDistantPast;
     /// The frames that those recent counts have lacked, and that no later one has made up for.
     uint32_t recent_missing_count = 0;
-    Base base = Base::kUnused;
   };
 
-  PathLog& get_log(protocol::PathId path);
+  PathLog* find_log(protocol::PathId path) const {
+    return logs_.empty() ? nullptr : logs_[path].get();
+  }
+  PathLog& get_log(protocol::PathId path) {
+    PathLog* log = find_log(path);
+    return log != nullptr ? *log : add_log(path);
+  }
+  PathLog& add_log(protocol::PathId path);
+  /// Nothing acknowledges the packets for an unmanaged host.
+  void limit_unleased_ring(SentRing& ring);
   /// The next frame of the ring follows the last one of `report`.
   static void set_base(PathLog& log, const DeliveryReport& report);
   /// With `is_final`, the frames behind the result may be sent again.

@@ -37,6 +37,11 @@ SentRing::Cursor find_cursor(const SentRing& ring, uint32_t index) {
   if (index >= cursor.*kPosition) {
     return cursor;
   }
+  cursor = {ring.before_tail, cursor.packet_count - 1,
+            cursor.frame_count - ring.before_tail->frame_count};
+  if (index >= cursor.*kPosition) {
+    return cursor;
+  }
   cursor = {ring.head};
   for (SentChunk* chunk = ring.first_chunk->next; chunk != nullptr; chunk = chunk->next) {
     const SentCounts counts = chunk->start_counts - ring.freed_counts;
@@ -57,27 +62,42 @@ SentRing::Cursor find_cursor(const SentRing& ring, uint32_t index) {
 
 }  // namespace
 
-CrashLog::LargeFrame SentPacket::describe_frame(wire::Ipv4Address peer,
-                                                protocol::PathId path) const {
+void SentPacket::describe_frame(wire::Ipv4Address peer, protocol::PathId path,
+                                const ValidatedFrame& frame,
+                                CrashLog::LargeFrame& description) const {
   const wire::Format format = protocol::get_format(path);
   const PrebuiltHeader& tagged = encapsulation->tagged[format];
   const PrebuiltHeader& smallest =
       encapsulation->may_omit_tags ? encapsulation->untagged[format] : tagged;
-  const wire::Bytes bytes = get_bytes();
-  CrashLog::LargeFrame frame = {
-      .sent_at = sent_at,
-      .peer = peer,
-      .vni = encapsulation->source.vni,
-      .outer_size = outer_size,
-      .frame_size = static_cast<uint16_t>(
-          frame_count == 1 ? frame_size : outer_size - wire::kOuterHeaderSize - tagged.size),
-      .min_overhead = static_cast<uint16_t>(wire::kOuterHeaderSize + smallest.size),
-      .path = path,
-      .trailer = wire::is_multicast(wire::load_mac(&bytes[6]))
-                     ? wire::load_mac(bytes.last(wire::kDirectedTrailerSize).data())
-                     : 0};
-  std::memcpy(frame.headers.data(), bytes.data(), frame.headers.size());
-  return frame;
+  description.sent_at = sent_at;
+  description.peer = peer;
+  description.vni = encapsulation->source.vni;
+  description.outer_size = outer_size;
+  description.frame_size =
+      frame_count == 1 ? frame_size : outer_size - wire::kOuterHeaderSize - tagged.size;
+  description.min_overhead = wire::kOuterHeaderSize + smallest.size;
+  description.path = path;
+  description.trailer = wire::is_multicast(frame.source)
+                            ? wire::load_mac(frame.bytes.last(wire::kDirectedTrailerSize).data())
+                            : 0;
+  std::memcpy(description.headers.data(), frame.bytes.data(), description.headers.size());
+  frame.copy_addresses(description.headers.data());
+}
+
+CrashLog::LargeFrame SentPacket::describe_frame(wire::Ipv4Address peer,
+                                                protocol::PathId path) const {
+  CrashLog::LargeFrame description;
+  describe_frame(peer, path, ValidatedFrame::from_bytes(get_bytes()), description);
+  return description;
+}
+
+void SentPacketStore::add_crash_entry(SentPacket& packet, wire::Ipv4Address peer,
+                                      protocol::PathId path, const ValidatedFrame& frame) {
+  if (crash_log_ != nullptr) {
+    const CrashLog::LargeFrame& entry = crash_log_->large_frames.append_in_place(
+        [&](CrashLog::LargeFrame& slot) { packet.describe_frame(peer, path, frame, slot); });
+    packet.crash_index = &entry - crash_log_->large_frames.get_slots().data();
+  }
 }
 
 SentRing::Cursor SentRing::find_packet(uint32_t packet_index) const {
@@ -112,11 +132,14 @@ void SentPacketStore::prefault_memory(uint32_t worker_count) {
 void SentPacketStore::add_chunk(SentRing& ring, size_t size) {
   static_assert(sizeof(SentChunk) + get_record_size(wire::kMaxFrameSize) <=
                 ChunkPool::get_size(ChunkPool::kClassCount - 1));
-  // The chunks grow with the ring, so that a peer with one packet needs little memory.
+  // The chunks grow with the ring, so that a peer with one packet needs little memory. A ring that
+  // a report has emptied begins one class below its last.
   const size_t mean_size = (ring.byte_count + size) / (ring.packet_count + 1);
-  const uint8_t size_class = ChunkPool::select_class(
-      sizeof(SentChunk) +
-      std::max(size, std::min<size_t>(ring.byte_count, kChunkPacketCount * mean_size)));
+  const size_t expected_size =
+      ring.head == nullptr ? ChunkPool::get_size(ring.size_class) / 8
+                           : std::min<size_t>(ring.byte_count, kChunkPacketCount * mean_size);
+  const uint8_t size_class = ring.size_class =
+      ChunkPool::select_class(sizeof(SentChunk) + std::max(size, expected_size));
   auto* block = static_cast<uint8_t*>(chunks_.allocate_block(size_class));
   auto* chunk = new (block)
       SentChunk{.start_counts = ring.freed_counts + ring,
@@ -166,8 +189,8 @@ void SentPacketStore::free_first_chunk(SentRing& ring) {
                                                    : (ring.freed_counts + ring).large_packet_count;
   if (crash_log_ != nullptr && end_large_count != chunk->start_counts.large_packet_count &&
       (next == nullptr || !crash_log_->large_frames.are_overwritten(next->crash_entry_count))) {
-    for (const SentPacket* packet = ring.head; packet != end; packet = packet->next) {
-      CrashLog::clear_entry(packet->crash_entry, packet->sent_at);
+    for (SentPacket* packet = ring.head; packet != end; packet = packet->next) {
+      CrashLog::clear_entry(take_crash_entry(*packet), packet->sent_at);
     }
   }
   subtract_counts(ring, counts);
@@ -189,8 +212,8 @@ void SentPacketStore::free_packets(SentRing& ring, const SentPacket* end) {
     free_first_chunk(ring);
   }
   for (; ring.head != end; ring.head = ring.head->next) {
-    const SentPacket& packet = *ring.head;
-    CrashLog::clear_entry(packet.crash_entry, packet.sent_at);
+    SentPacket& packet = *ring.head;
+    CrashLog::clear_entry(take_crash_entry(packet), packet.sent_at);
     subtract_counts(ring, {static_cast<uint32_t>(get_record_size(packet.copied_size)), 1,
                            packet.frame_count, packet.is_large() ? 1U : 0U});
   }

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "common/cpu_hints.h"
+#include "common/prefetch.h"
 #include "datapath/counters.h"
 #include "datapath/encapsulation.h"
 #include "datapath/transport/chunk_pool.h"
@@ -20,21 +20,14 @@ namespace overlay::datapath {
 /// The record of a packet that was sent, or of several whose records a classifier has lost. The
 /// copied bytes follow the struct.
 struct SentPacket {
+  static constexpr uint16_t kNoCrashIndex = UINT16_MAX;
+
   SentPacket* next = nullptr;
   /// Null if no byte is copied. SentPacketStore keeps it alive.
   const Encapsulation* encapsulation = nullptr;
   protocol::Time sent_at;
-  /// Null, or the packet's entry, unless a newer one has replaced that.
-  CrashLog::LargeFrame* crash_entry = nullptr;
   /// Before segmentation.
-  uint32_t frame_size : 24 = 0;
-  uint8_t lane : 5 = 0;
-  /// An earlier transmission of the frame was lost.
-  bool is_repeat : 1 = false;
-  /// A classifier has sent it, perhaps with a partial checksum.
-  bool is_offloaded : 1 = false;
-  /// The peer's kernel may have delivered it without a count.
-  bool is_unleased : 1 = false;
+  uint32_t frame_size = 0;
   /// The frames on the wire.
   uint32_t frame_count = 1;
   /// wire::hash_headers(), or 0 until a report needs it.
@@ -43,6 +36,16 @@ struct SentPacket {
   /// That of the largest frame. It is 0 if the packet needs no too-big signal from the ring:
   /// SizeLosses has it, or it had no lease, so that the peer's kernel may have delivered it.
   uint16_t outer_size = 0;
+  /// The index of the packet's entry in CrashLog::large_frames, unless a newer one has replaced
+  /// that.
+  uint16_t crash_index = kNoCrashIndex;
+  uint8_t lane = 0;
+  /// An earlier transmission of the frame was lost.
+  bool is_repeat = false;
+  /// A classifier has sent it, perhaps with a partial checksum.
+  bool is_offloaded = false;
+  /// The peer's kernel may have delivered it without a count.
+  bool is_unleased = false;
 
   wire::Bytes get_bytes() const {
     return {reinterpret_cast<const uint8_t*>(this + 1), copied_size};
@@ -54,6 +57,9 @@ struct SentPacket {
   bool is_large() const { return outer_size > protocol::kBasePathMtu; }
   /// What a late too-big signal needs. The packet's `outer_size` exceeds protocol::kMinPathMtu.
   CrashLog::LargeFrame describe_frame(wire::Ipv4Address peer, protocol::PathId path) const;
+  /// The same into `description`, with the bytes of `frame`, from which the packet was copied.
+  void describe_frame(wire::Ipv4Address peer, protocol::PathId path, const ValidatedFrame& frame,
+                      CrashLog::LargeFrame& description) const;
 };
 
 /// Counts of the packets in a part of a ring. Cumulative ones wrap.
@@ -82,7 +88,7 @@ struct alignas(16) SentChunk {
 };
 
 /// One path's unacknowledged packets, oldest first and without a gap. It must be cleared through
-/// SentPacketStore before it is destroyed. An append uses only its first 40 bytes.
+/// SentPacketStore before it is destroyed. An append uses only its first 48 bytes.
 struct SentRing : SentCounts {
   /// A packet, and how many packets and frames of the ring precede it.
   struct Cursor {
@@ -91,7 +97,12 @@ struct SentRing : SentCounts {
     uint32_t frame_count = 0;
   };
 
+  /// A record and the start of its frame.
+  static constexpr size_t kPrefetchedSize = 128;
+
   SentPacket* tail = nullptr;
+  /// The packet before `tail`, if the ring has one. Most reports read these two and no other.
+  SentPacket* before_tail = nullptr;
   /// The unused part of `last_chunk`.
   uint8_t* free_begin = nullptr;
   uint8_t* free_end = nullptr;
@@ -108,6 +119,8 @@ struct SentRing : SentCounts {
   std::optional<uint32_t> base_count;
   /// Its position among the non-empty rings.
   uint32_t index = 0;
+  /// That of the last chunk, also while the ring is empty.
+  uint8_t size_class = 0;
   /// A fence may discard the frames, so the packets must not be evicted.
   bool is_pinned = false;
 
@@ -129,11 +142,17 @@ struct SentRing : SentCounts {
     freed_counts.large_packet_count += packet.is_large() ? 1 : 0;
     packet.outer_size = 0;
   }
+  /// Starts loading what a report about the ring's last packets reads.
+  void prefetch_for_report() const {
+    common::prefetch_line(first_chunk);
+    common::prefetch_line(last_chunk);
+    common::prefetch_range(before_tail, kPrefetchedSize);
+    common::prefetch_range(tail, kPrefetchedSize);
+  }
   /// Starts loading what the next append writes.
   void prefetch_for_append() const {
-    common::prefetch_for_write(tail);
-    common::prefetch_for_write(free_begin + sizeof(SentPacket));
-    common::prefetch_for_write(free_begin + sizeof(SentPacket) + 63);
+    common::prefetch_line(tail);
+    common::prefetch_range(free_begin, kPrefetchedSize);
   }
 };
 
@@ -168,9 +187,18 @@ class SentPacketStore {
       ring.tail->next = reinterpret_cast<SentPacket*>(ring.free_begin);
     }
     uint8_t* const record = ring.free_begin;
-    auto* added = new (record) SentPacket(packet);
-    added->copied_size = frame.bytes.size();
-    ring.tail = added;
+    // Field by field: a copy of the struct would be a wide load of recent narrow stores, which
+    // waits until all earlier stores have reached the cache.
+    auto* added = new (record) SentPacket{.encapsulation = packet.encapsulation,
+                                          .sent_at = packet.sent_at,
+                                          .frame_size = packet.frame_size,
+                                          .frame_count = packet.frame_count,
+                                          .copied_size = static_cast<uint16_t>(frame.bytes.size()),
+                                          .outer_size = packet.outer_size,
+                                          .lane = packet.lane,
+                                          .is_offloaded = packet.is_offloaded,
+                                          .is_unleased = packet.is_unleased};
+    ring.before_tail = std::exchange(ring.tail, added);
     ring.free_begin = record + size;
     ring.byte_count += size;
     ++ring.packet_count;
@@ -194,6 +222,15 @@ class SentPacketStore {
   /// Lets the next process give the frame its too-big signal. Returns null without a crash log.
   CrashLog::LargeFrame* add_crash_entry(const CrashLog::LargeFrame& frame) {
     return crash_log_ != nullptr ? &crash_log_->large_frames.append(frame) : nullptr;
+  }
+  /// The same for `packet`, which has just been added with `frame`.
+  void add_crash_entry(SentPacket& packet, wire::Ipv4Address peer, protocol::PathId path,
+                       const ValidatedFrame& frame);
+  /// Returns the entry of `packet`, which then no longer refers to it. The result may be null.
+  CrashLog::LargeFrame* take_crash_entry(SentPacket& packet) {
+    const uint16_t index = std::exchange(packet.crash_index, SentPacket::kNoCrashIndex);
+    return index != SentPacket::kNoCrashIndex ? &crash_log_->large_frames.get_slots()[index]
+                                              : nullptr;
   }
   /// Frees the packets before `end`, which may be null, and clears their crash entries.
   void free_packets(SentRing& ring, const SentPacket* end);

@@ -87,7 +87,7 @@ void SizeLosses::add_packet(PathId path, SentPacket& packet, const Evidence& evi
     return;
   }
   Loss loss = {.frame = packet.describe_frame(environment_.peer, path),
-               .crash_entry = std::exchange(packet.crash_entry, nullptr),
+               .crash_entry = environment_.store.take_crash_entry(packet),
                .evidence = evidence,
                .frame_count = packet.frame_count,
                .lanes = static_cast<protocol::LaneSet>(1U << packet.lane)};

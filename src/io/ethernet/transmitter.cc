@@ -1,9 +1,11 @@
 #include "io/ethernet/transmitter.h"
 
+#include <bit>
 #include <ctime>
 
 #include "io/copy.h"
 #include "wire/udp_port.h"
+#include "wire/wide_checksum.h"
 
 namespace overlay::io::ethernet {
 namespace {
@@ -72,6 +74,8 @@ Transmitter::Transmitter(const EthernetConfig& config, HostIdentity host, uint32
       host_(host),
       first_port_(wire::kFirstLanePort + worker_index * wire::kLaneCount),
       checksummed_formats_(config.geneve_checksum ? get_tagged_formats() : 0),
+      destination_ports_{wire::get_udp_port(wire::kFormats[0]),
+                         wire::get_udp_port(wire::kFormats[1])},
       link_(&link),
       read_clock_(read_clock) {
   if (config.prefix_length > 32) {
@@ -79,40 +83,61 @@ Transmitter::Transmitter(const EthernetConfig& config, HostIdentity host, uint32
   }
 }
 
-inline void Transmitter::write_frame(const OutboundPacket& packet, wire::MacAddress mac,
-                                     uint8_t* output) const {
+inline uint16_t Transmitter::compute_checksum(const OutboundPacket& packet) const {
+  const uint32_t udp_size = wire::kUdpHeaderSize + packet.header_size + packet.body.size();
+  const uint32_t body_sum = wire::sum_bytes(packet.body);
+  return wire::finish_udp_checksum(
+      wire::Checksum()
+          .add_ipv4_pseudo_header(host_.address, packet.destination, wire::kProtocolUdp, udp_size)
+          .add_word(first_port_ + packet.lane + destination_ports_[packet.format] + udp_size)
+          .add_word(wire::sum_bytes({packet.header.data(), packet.header_size}))
+          // At an odd offset, the bytes of each word change places.
+          .add_word(packet.header_size % 2 == 0 ? body_sum : std::rotl(body_sum, 8)));
+}
+
+// Inlining would spill registers, and GCC reloads some of those with a wider load, which waits
+// until the earlier stores to the link's buffers have completed.
+[[gnu::noinline]] void Transmitter::write_frame(const OutboundPacket& packet, wire::MacAddress mac,
+                                                uint16_t checksum,
+                                                uint8_t* __restrict output) const {
+  constexpr uint64_t kProtocolWord = wire::Ipv4Header().time_to_live << 8 | wire::kProtocolUdp;
   const wire::Bytes header(packet.header.data(), packet.header_size);
-  const uint16_t payload_size = header.size() + packet.body.size();
-  const uint16_t source_port = first_port_ + packet.lane;
-  const uint16_t destination_port = wire::get_udp_port(packet.format);
-  output = wire::write_ethernet_header(output, mac, host_.mac, wire::kEtherTypeIpv4);
-  output = wire::write_ipv4_header(
-      output, {.source = host_.address,
-               .destination = packet.destination,
-               .total_size = static_cast<uint16_t>(wire::kOuterHeaderSize + payload_size),
-               .traffic_class = packet.traffic_class});
-  uint8_t* payload = wire::write_udp_header(output, source_port, destination_port, payload_size);
+  const uint64_t destination = packet.destination;
+  const uint64_t udp_size = wire::kUdpHeaderSize + header.size() + packet.body.size();
+  const uint64_t ip_size = wire::kIpv4HeaderSize + udp_size;
+  const uint64_t first_ip_word = 0x4500 | packet.traffic_class;
+  // The 42 bytes of the Ethernet, IPv4 and UDP headers, in six stores.
+  wire::store_big_endian(output + 40, checksum);
+  wire::store_big_endian(output, mac << 16 | host_.mac >> 32);
+  wire::store_big_endian(output + 8,
+                         host_.mac << 32 | uint64_t{wire::kEtherTypeIpv4} << 16 | first_ip_word);
+  wire::store_big_endian(output + 16,
+                         ip_size << 48 | uint64_t{wire::kDontFragment} << 16 | kProtocolWord);
+  const uint64_t ip_checksum = wire::fold_checksum(first_ip_word + ip_size + wire::kDontFragment +
+                                                   kProtocolWord + host_.address + destination);
+  wire::store_big_endian(output + 24,
+                         ip_checksum << 48 | uint64_t{host_.address} << 16 | destination >> 16);
+  wire::store_big_endian(output + 32,
+                         destination << 48 | (uint64_t{first_port_} + packet.lane) << 32 |
+                             uint64_t{destination_ports_[packet.format]} << 16 | udp_size);
+  const wire::Bytes body = packet.body;
+  uint8_t* payload = output + kOuterSize;
   // Header sizes alternate unpredictably in a mixed fleet. The body overwrites the excess.
   constexpr size_t kHeaderCopySize = 48;
-  if (header.size() <= kHeaderCopySize && payload_size >= kHeaderCopySize) [[likely]] {
+  if (header.size() <= kHeaderCopySize && header.size() + body.size() >= kHeaderCopySize)
+      [[likely]] {
     std::memcpy(payload, header.data(), kHeaderCopySize);
   } else {
     copy_bytes(payload, header);
   }
-  copy_bytes(payload + header.size(), packet.body);
-  if (wire::has_format(checksummed_formats_, packet.format)) {
-    // Summing the sources avoids loads that would wait for the stores above.
-    const uint32_t udp_size = wire::kUdpHeaderSize + payload_size;
-    wire::Checksum checksum;
-    checksum.add_ipv4_pseudo_header(host_.address, packet.destination, wire::kProtocolUdp, udp_size)
-        .add_word(source_port + destination_port + udp_size);
-    if (header.size() % 2 == 0) [[likely]] {
-      checksum.add_bytes(header).add_bytes(packet.body);
-    } else {
-      checksum.add_bytes({payload, payload_size});
-    }
-    wire::store_big_endian(payload - sizeof(uint16_t), wire::finish_udp_checksum(checksum));
-  }
+  copy_bytes(payload + header.size(), body);
+}
+
+void Transmitter::write_single_frame(const OutboundPacket& packet, wire::MacAddress mac,
+                                     uint8_t* output) const {
+  write_frame(packet, mac,
+              wire::has_format(checksummed_formats_, packet.format) ? compute_checksum(packet) : 0,
+              output);
 }
 
 size_t Transmitter::send_packets(std::span<const OutboundPacket> packets) {
@@ -129,9 +154,11 @@ size_t Transmitter::send_packets(std::span<const OutboundPacket> packets) {
     batch.packets[batch.count] = &packet;
     batch.macs[batch.count] = mac;
     batch.sizes[batch.count] = get_frame_size(packet);
+    batch.checksum_mask |= uint64_t{wire::has_format(checksummed_formats_, packet.format)}
+                           << batch.count;
     if (++batch.count == batch.packets.size()) {
       send_batch(batch);
-      batch.count = 0;
+      batch.count = batch.checksum_mask = 0;
     }
   }
   send_batch(batch);
@@ -139,17 +166,29 @@ size_t Transmitter::send_packets(std::span<const OutboundPacket> packets) {
 }
 
 [[gnu::flatten]] void Transmitter::send_batch(const Batch& batch) {
+  std::array<uint16_t, datapath::kBatchSize> checksums = {};
+  // Formats alternate at random in a mixed fleet, so a loop over a mask mispredicts less than a
+  // test of each packet. It runs while the link's first buffers are on their way.
+  const auto compute_checksums = [&] {
+    for (uint64_t mask = batch.checksum_mask; mask != 0; mask &= mask - 1) {
+      const size_t index = std::countr_zero(mask);
+      checksums[index] = compute_checksum(*batch.packets[index]);
+    }
+  };
   const size_t sent_count = link_->write_frames(
       std::span(batch.sizes).first(backlog_.is_empty() ? batch.count : 0),
       [&](size_t index) { return batch.packets[index]->body; },
       [&](size_t index, uint8_t* buffer) {
-        write_frame(*batch.packets[index], batch.macs[index], buffer);
+        if (index == 0) {
+          compute_checksums();
+        }
+        write_frame(*batch.packets[index], batch.macs[index], checksums[index], buffer);
       });
   is_link_down_ = is_link_down_ && sent_count == 0;
   for (size_t index = sent_count; index < batch.count; ++index) {
     if (uint8_t* output = append_to_backlog(batch.sizes[index], read_clock_(),
                                             batch.packets[index]->is_unleased)) {
-      write_frame(*batch.packets[index], batch.macs[index], output);
+      write_single_frame(*batch.packets[index], batch.macs[index], output);
     }
   }
 }
@@ -234,9 +273,9 @@ wire::MacAddress Transmitter::resolve_or_queue(const OutboundPacket& packet, Tim
   if (entry->second.get_byte_count() >= limit) {
     ++unresolved_drop_count_;
   } else {
-    write_frame(packet, 0,
-                entry->second.append_frame(get_frame_size(packet),
-                                           compute_queue_time(now, packet.is_unleased)));
+    write_single_frame(packet, 0,
+                       entry->second.append_frame(get_frame_size(packet),
+                                                  compute_queue_time(now, packet.is_unleased)));
     unresolved_byte_count_ += get_frame_size(packet);
   }
   return 0;

@@ -93,11 +93,18 @@ class Transmitter {
     std::array<wire::MacAddress, datapath::kBatchSize> macs;
     std::array<uint32_t, datapath::kBatchSize> sizes;
     size_t count = 0;
+    /// By index: the packets whose format has a checksum.
+    uint64_t checksum_mask = 0;
   };
 
   void send_batch(const Batch& batch);
-  void write_frame(const datapath::OutboundPacket& packet, wire::MacAddress mac,
+  /// The value of the UDP checksum field, for a format that has one.
+  uint16_t compute_checksum(const datapath::OutboundPacket& packet) const;
+  void write_frame(const datapath::OutboundPacket& packet, wire::MacAddress mac, uint16_t checksum,
                    uint8_t* output) const;
+  /// The same for a frame that is queued.
+  void write_single_frame(const datapath::OutboundPacket& packet, wire::MacAddress mac,
+                          uint8_t* output) const;
   wire::Ipv4Address get_next_hop(wire::Ipv4Address destination) const;
   /// 0 if the packet has been queued for an ARP reply, or dropped.
   wire::MacAddress resolve_or_queue(const datapath::OutboundPacket& packet, protocol::Time now);
@@ -113,6 +120,8 @@ class Transmitter {
   HostIdentity host_;
   uint16_t first_port_;
   wire::FormatSet checksummed_formats_;
+  /// By format.
+  std::array<uint16_t, wire::kFormatCount> destination_ports_;
   Link* link_;
   ClockFunction read_clock_;
 

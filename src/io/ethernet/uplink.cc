@@ -16,6 +16,7 @@
 #include "io/ethernet/adapter.h"
 #include "io/ethernet/mailbox.h"
 #include "io/ethernet/transmitter.h"
+#include "io/ethernet/tunnel_parser.h"
 #include "io/tap/fragment_buffer.h"
 
 namespace overlay::io::ethernet {
@@ -275,8 +276,8 @@ size_t EthernetUplink::receive(std::span<InboundPacket> packets) {
   return count;
 }
 
-[[gnu::flatten]] inline bool EthernetUplink::parse_frame(wire::Bytes frame, Origin origin,
-                                                         InboundPacket& packet) {
+[[gnu::flatten]] bool EthernetUplink::parse_frame(wire::Bytes frame, Origin origin,
+                                                  InboundPacket& packet) {
   const wire::Bytes ip_packet = frame.subspan(wire::kEthernetHeaderSize);
   const std::optional<wire::UdpDatagram> datagram =
       load_big_endian<uint16_t>(&frame[12]) == wire::kEtherTypeIpv4
@@ -323,7 +324,12 @@ size_t EthernetUplink::receive_from_link(Link& link, std::span<InboundPacket> pa
   size_t count = 0;
   reassembled_frames_.clear();
   shared_->fragments.count_frames(frame_count);
+  TunnelParser parser(host_.address, formats_, worker_index_, worker_count_);
   for (const wire::Bytes frame : std::span(frames).first(frame_count)) {
+    if (parser.parse_plain_frame(frame, count, packets[count])) [[likely]] {
+      ++count;
+      continue;
+    }
     const size_t reassembled_count = reassembled_frames_.size();
     if (parse_frame(frame, Origin::kLink, packets[count]) ||
         (reassembled_frames_.size() != reassembled_count &&
@@ -331,6 +337,9 @@ size_t EthernetUplink::receive_from_link(Link& link, std::span<InboundPacket> pa
       ++count;
     }
   }
+  const size_t corrupt_count = parser.remove_corrupt_packets(packets.first(count));
+  invalid_count_ += corrupt_count;
+  count -= corrupt_count;
   post_to_workers([this](uint32_t index) { return !staged_frames_[index].is_empty(); });
   unreleased_link_ = &link;
   if (count == 0) {

@@ -69,9 +69,11 @@ struct InboundWorker {
   /// so that this one should leave from every source port.
   bool needs_reply_sweep(const wire::ControlMessage& request, Time now);
   /// Call after a change of the path's last frame.
-  void update_snapshot(PathId path) const {
+  void update_snapshot(PathId path) const { update_snapshot(path, paths.get_last_frame(path)); }
+  /// The same without reading `last_frame` back, which would wait for all earlier stores.
+  void update_snapshot(PathId path, InboundPaths::LastFrame last_frame) const {
     if (InboundSnapshot* saved = snapshot.value_or(nullptr)) {
-      saved->last_frames[path] = paths.get_last_frame(path);
+      saved->last_frames[path] = last_frame;
     }
   }
   /// Frames may have been delivered without a receipt until `now`.
@@ -89,6 +91,12 @@ class InboundPeer {
       add_workers(worker + 1, now);
     }
     return workers_[worker];
+  }
+  InboundWorker* find_worker(size_t worker) {
+    return worker < workers_.size() ? &workers_[worker] : nullptr;
+  }
+  const InboundWorker* find_worker(size_t worker) const {
+    return worker < workers_.size() ? &workers_[worker] : nullptr;
   }
   /// False if no path has been fenced, which saves frames a look at their worker's fences.
   bool may_have_fences() const { return may_have_fences_; }

@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "common/prefetch.h"
 #include "protocol/leases/control_budget.h"
 #include "protocol/leases/format_monitor.h"
 #include "protocol/leases/lease.h"
@@ -61,8 +62,8 @@ class PeerSession {
   /// The peer's offer changed. A replayed notice costs one request.
   void on_stage_notice(Time now);
   void prefetch_for_sent() const {
-    __builtin_prefetch(&leases_);
-    __builtin_prefetch(&is_unleased_);
+    common::prefetch_line(&leases_);
+    common::prefetch_line(&is_unleased_);
   }
   void on_sent(wire::Format format, Time now) { advance_time(leases_[format].last_sent, now); }
 

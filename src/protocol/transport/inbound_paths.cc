@@ -1,5 +1,6 @@
 #include "protocol/transport/inbound_paths.h"
 
+#include "common/prefetch.h"
 #include "protocol/safeguard.h"
 #include "wire/flow_hash.h"
 
@@ -252,6 +253,12 @@ paths::LastFrame& InboundPaths::add_last_frame(PathId path, paths::Status& statu
 }
 
 void InboundPaths::add_last_deliveries(paths::Status& status, Time now) const {
+  common::prefetch_object(&last_frames_);
+  for (PathId path = 0; path < kPathCount; ++path) {
+    if (const HeaderSlot* slot = headers_.find_slot(path)) {
+      common::prefetch_object(slot);
+    }
+  }
   status.set_count_seed(count_seed_);
   status.mutable_idle_ms()->Reserve(kPathCount);
   for (size_t path = 0; path < kPathCount; ++path) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "protocol/runtime_record.h"
 #include "protocol/state_fields.h"
 #include "protocol/transport/last_headers.h"
@@ -57,9 +58,11 @@ class InboundPaths {
   /// True if the sender runs release 0.4.0, as far as its last request says.
   bool needs_hashes() const { return needs_hashes_; }
   /// Counts a frame, which is unknown until its headers are in get_header_slot().
-  void on_frame(PathId path, uint32_t body_hash, Time now) {
-    LastFrame& frame = last_frames_[path];
-    frame = {to_ticks(now), wire::kUnknownFingerprint, body_hash, frame.count + 1};
+  LastFrame on_frame(PathId path, uint32_t body_hash, Time now) {
+    const LastFrame frame = {to_ticks(now), wire::kUnknownFingerprint, body_hash,
+                             last_frames_[path].count + 1};
+    last_frames_[path] = frame;
+    return frame;
   }
   /// Takes the place of on_frame() while needs_hashes().
   void on_hashed_frame(PathId path, wire::FrameIdentity identity, Time now) {
@@ -74,6 +77,12 @@ class InboundPaths {
   void on_uncounted_frames(PathId path, Time end_time, Time now);
   HeaderSlot& get_header_slot(PathId path) { return headers_.get_slot(path); }
   LastHeaders& get_headers() { return headers_; }
+  const LastHeaders& get_headers() const { return headers_; }
+  void prefetch_path(PathId path) const {
+    common::prefetch_line(&needs_hashes_);
+    common::prefetch_line(&last_frames_[path]);
+    headers_.prefetch_slot_pointer(path);
+  }
   /// `frames` are what the previous process knew while a classifier delivered frames too. They are
   /// true only together with that classifier's record.
   void set_provisional_frames(const std::array<LastFrame, kPathCount>& frames);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/prefetch.h"
 #include "protocol/transport/path.h"
 
 namespace overlay::protocol {
@@ -35,7 +36,7 @@ class Lane {
     return std::min(last_sent_, time) <= std::max(left_until_, proven_until);
   }
 
-  void prefetch_for_sent() const { __builtin_prefetch(this); }
+  void prefetch_for_sent() const { common::prefetch_line(this); }
   void on_sent(Time now) {
     advance_time(last_sent_, now);
     has_sent_ = true;

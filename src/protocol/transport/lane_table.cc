@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "common/prefetch.h"
 #include "wire/flow_hash.h"
 
 namespace overlay::protocol {
@@ -405,6 +406,11 @@ LaneTable::Changes LaneTable::select_paths(const PeerSession& session, const Lan
     write_record();
   }
   return changes;
+}
+
+void LaneTable::prefetch_paths() const {
+  visit_paths(paths_.get_used_paths(),
+              [&](PathId path) { common::prefetch_object(&paths_[path]); });
 }
 
 void LaneTable::collect_send_times() {

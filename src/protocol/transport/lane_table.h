@@ -124,6 +124,8 @@ class LaneTable {
                  uint16_t link_mtu, Time now);
   void on_sent(size_t lane, Time now) { lanes_[lane].on_sent(now); }
 
+  /// Starts loading the paths, whose cache misses would otherwise follow each other.
+  void prefetch_paths() const;
   /// Copies the lanes' send times to their paths. The fast path stamps only the lanes.
   void collect_send_times();
 

@@ -5,7 +5,9 @@
 #include <memory>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "protocol/transport/path_id.h"
+#include "wire/copy.h"
 #include "wire/frame_sample.h"
 
 namespace overlay::protocol {
@@ -30,11 +32,27 @@ struct HeaderSlot {
     return frame.size() == frame_size &&
            std::memcmp(headers.data(), frame.data(), get_headers().size()) == 0;
   }
+  /// False only if has_headers_of() is.
+  [[gnu::always_inline]] bool may_have_headers_of(wire::Bytes frame) const {
+    // An IPv4 frame nearly always differs from the one before it in these bytes, whose comparison
+    // needs no call. Its size often does not, so a test of that would be mispredicted.
+    constexpr size_t kFirstOffset = 16;
+    constexpr size_t kEndOffset = 48;
+    uint64_t difference = frame.size() ^ frame_size;
+    if (frame.size() >= kEndOffset) [[likely]] {
+#pragma GCC unroll 4
+      for (size_t offset = kFirstOffset; offset < kEndOffset; offset += sizeof(uint64_t)) {
+        difference |= wire::load_big_endian<uint64_t>(&headers[offset]) ^
+                      wire::load_big_endian<uint64_t>(&frame[offset]);
+      }
+    }
+    return difference == 0;
+  }
   /// A process that is killed during this call leaves a slot with its earlier `count`.
-  void set_frame(wire::Bytes frame_headers, size_t size, uint32_t new_repeat_count,
-                 uint32_t new_count) {
+  [[gnu::always_inline]] void set_frame(wire::Bytes frame_headers, size_t size,
+                                        uint32_t new_repeat_count, uint32_t new_count) {
     std::atomic_signal_fence(std::memory_order_seq_cst);
-    std::memcpy(headers.data(), frame_headers.data(), frame_headers.size());
+    wire::copy_bytes(headers.data(), frame_headers);
     frame_size = size;
     is_aggregate = 0;
     repeat_count = new_repeat_count;
@@ -50,16 +68,18 @@ class LastHeaders {
   HeaderSlot* find_slot(PathId path) const { return slots_[path]; }
 
   HeaderSlot& get_slot(PathId path) {
-    if (slots_[path] == nullptr) {
-      slots_[path] = own_slots_.emplace_back(std::make_unique<HeaderSlot>()).get();
-    }
-    return *slots_[path];
+    return slots_[path] != nullptr ? *slots_[path] : add_slot(path);
   }
+  void prefetch_slot_pointer(PathId path) const { common::prefetch_line(&slots_[path]); }
 
   /// `slot` must outlive this object. It replaces the path's present one, whose content is lost.
   void set_slot(PathId path, HeaderSlot* slot) { slots_[path] = slot; }
 
  private:
+  [[gnu::noinline]] HeaderSlot& add_slot(PathId path) {
+    return *(slots_[path] = own_slots_.emplace_back(std::make_unique<HeaderSlot>()).get());
+  }
+
   std::array<HeaderSlot*, kPathCount> slots_ = {};
   std::vector<std::unique_ptr<HeaderSlot>> own_slots_;
 };

@@ -27,11 +27,13 @@ class ReceiptLog {
   /// The log has at least this many receipts, and at most twice as many.
   static constexpr size_t kGenerationSize = 1024;
 
-  void add_receipt(const Receipt& receipt, Time now) {
+  void add_receipt(const Receipt& receipt, Time now) { append_receipt(now) = receipt; }
+  /// The caller fills the result.
+  [[gnu::always_inline]] Receipt& append_receipt(Time now) {
     if (current_.size() == kGenerationSize) [[unlikely]] {
       rotate_generations(now);
     }
-    current_.push_back(receipt);
+    return current_.emplace_back();
   }
 
   /// Frames may have been delivered without a receipt until `time`.
