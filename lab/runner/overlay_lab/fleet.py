@@ -53,8 +53,8 @@ class Fleet:
         self._add_vms(vms)
         self._assign_addresses(vms)
         self.interfaces = {name: f"vm{index}" for index, name in enumerate(self.vms)}
-        # The validation of the timeline adds the VMs that a step can move.
-        self.movable_vms: set[str] = set()
+        # Those that get one of hypervisors.py on a bridge. The timeline's validation adds them.
+        self.hypervisor_vms: set[str] = set()
 
     def parse_selector(self, text: str, path: KeyPath, allow_control: bool = False) -> Selector:
         try:

@@ -50,16 +50,16 @@ class GuestDevices:
             for vm in vms:
                 interface = self._inventory.interfaces[vm.name]
                 self._ports[host_name][interface] = vm
-                commands += self._create_device(vm, interface)
+                commands += await self._create_device(vm, interface)
                 commands += self._list_attach_commands(host_name, vm, interface)
             await run_ip_commands(host_name, commands)
         await gather_all(self._configure_guest(vm) for vm in vms if vm.guest == "namespace")
 
-    def _create_device(self, vm: Vm, interface: str) -> list[str]:
+    async def _create_device(self, vm: Vm, interface: str) -> list[str]:
         """Returns the commands that remain to be run for it."""
         is_bridged = self._inventory.get_port_type(vm) == "adopted"
-        if is_bridged and vm.name in self._environment.fleet.movable_vms:
-            self._hypervisors.start_process(vm.name, vm.host, interface)
+        if is_bridged and vm.name in self._environment.fleet.hypervisor_vms:
+            await self._hypervisors.start_process(vm.name, vm.host, interface)
             return [f"link set {interface} txqueuelen {TAP_QUEUE_LENGTH}"]
         if vm.guest != "namespace":
             return [f"tuntap add {interface} mode tap"]

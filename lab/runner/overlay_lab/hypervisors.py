@@ -1,9 +1,11 @@
-"""The processes that hold the TAP descriptors of the guests that can move on Linux bridges.
+"""The processes that hold the TAP descriptors of the guests that come, go or move on Linux bridges.
 
 overlayd reads a moved guest's unread frames through its hypervisor's descriptor, which it looks for
-in its own network namespace. A generator serves many hosts, so it is in no host's namespace.
+in its own network namespace. A generator serves many hosts, so it is in no host's namespace. It
+would also stop all of them while it waits for the RTNL lock to open or close a TAP device.
 """
 
+import asyncio
 import fcntl
 import os
 import struct
@@ -15,22 +17,24 @@ TUNSETIFF = 0x400454CA
 IFF_TAP_NO_PI = 0x1002
 
 
+def _create_tap(host_name: str, interface: str) -> int:
+    with sandbox.enter_namespace(host_name):
+        descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+    fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", interface.encode(), IFF_TAP_NO_PI))
+    return descriptor
+
+
 class Hypervisors:
     def __init__(self, supervisor: Supervisor) -> None:
         self._supervisor = supervisor
         self._processes: dict[tuple[str, str], Process] = {}
 
-    def start_process(self, vm_name: str, host_name: str, interface: str) -> None:
+    async def start_process(self, vm_name: str, host_name: str, interface: str) -> None:
         """Creates the TAP device `interface`. As with libvirt, it lasts while it is open."""
-        with sandbox.enter_namespace(host_name):
-            descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-        try:
-            fcntl.ioctl(descriptor, TUNSETIFF,
-                        struct.pack("16sH22x", interface.encode(), IFF_TAP_NO_PI))
-            self._processes[vm_name, host_name] = self._supervisor.start_descriptor_holder(
-                "hypervisors", host_name, descriptor)
-        finally:
-            os.close(descriptor)
+        descriptor = await asyncio.to_thread(_create_tap, host_name, interface)
+        self._processes[vm_name, host_name] = self._supervisor.start_descriptor_holder(
+            "hypervisors", host_name, descriptor)
+        os.close(descriptor)
 
     def find_process(self, vm_name: str, host_name: str) -> Process | None:
         return self._processes.get((vm_name, host_name))

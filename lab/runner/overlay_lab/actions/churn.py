@@ -19,10 +19,11 @@ from .tenants import WAIT_OPTIONS, start_guest, stop_guest
 
 # The changes of one interval share their barriers.
 INTERVAL_S = 0.25
-# One in this many VMs migrates, and the others are deleted, created and tagged.
-MOVABLE_VM_STRIDE = 10
+# Of this many VMs, one migrates, and two are deleted, created and tagged.
+VM_STRIDE = 10
 # A VM is left alone for this long, so that the checkers judge its frames between two changes.
 REST_PERIOD_S = 8
+MAX_DRAW_COUNT = 200
 RECORD_TYPES = {"add": "vm_added", "remove": "vm_removed", "set-tags": "tags_changed"}
 
 Rate = Annotated[float, Range(0, 1000)]
@@ -31,10 +32,11 @@ Rate = Annotated[float, Range(0, 1000)]
 class ChurnPlanner:
     """Draws the changes. Only machine 0 does, since they depend on when earlier ones have ended."""
 
-    def __init__(self, context: Context, vm_names: list[str]) -> None:
+    def __init__(self, context: Context, moved_names: list[str], changed_names: list[str]) -> None:
         self._fleet, self._inventory = context.environment.fleet, context.lab.inventory
         self._random: random.Random = context.random
-        self._vms = [self._inventory.vms[name] for name in vm_names]
+        self._moved_vms = [self._inventory.vms[name] for name in moved_names]
+        self._changed_vms = [self._inventory.vms[name] for name in changed_names]
         self._removed_vms: list[Vm] = []
         self._available_times: dict[str, float] = {}
         self._verbs = itertools.cycle(["remove", "add", "set-tags"])
@@ -45,10 +47,9 @@ class ChurnPlanner:
     def _is_available(self, vm: Vm) -> bool:
         return self._available_times.get(vm.name, 0) <= time.monotonic()
 
-    def _draw_vm(self, is_movable: bool, host_names: set[str] | None = None) -> Vm | None:
-        for vm in self._random.sample(self._vms, min(len(self._vms), 500)):
+    def _draw_vm(self, vms: list[Vm], host_names: set[str] | None = None) -> Vm | None:
+        for vm in self._random.sample(vms, min(len(vms), MAX_DRAW_COUNT)):
             if (vm.present and self._is_available(vm)
-                    and (vm.name in self._fleet.movable_vms) == is_movable
                     and (host_names is None or vm.host in host_names)):
                 self._available_times[vm.name] = float("inf")
                 return vm
@@ -62,7 +63,7 @@ class ChurnPlanner:
                 self._available_times[added_vm.name] = float("inf")
                 return {"verb": verb, "vm": added_vm.name}
             verb = "set-tags"
-        if (vm := self._draw_vm(False)) is None:
+        if (vm := self._draw_vm(self._changed_vms)) is None:
             return None
         if verb == "remove":
             self._removed_vms.append(vm)
@@ -73,7 +74,7 @@ class ChurnPlanner:
     def draw_move(self) -> JsonObject | None:
         host_names = [name for name, host in self._inventory.hosts.items()
                       if host.present and name not in self._inventory.unmanaged_hosts]
-        if (vm := self._draw_vm(True, set(host_names))) is None:
+        if (vm := self._draw_vm(self._moved_vms, set(host_names))) is None:
             return None
         targets = [name for name in host_names
                    if name != vm.host and can_move(self._fleet, vm, name)]
@@ -131,11 +132,12 @@ class Churn(Step):
         validation.fault_names.add(self.name)
         stream_vms = {name for stream in validation.streams.values()
                       for name in (stream.source, stream.destination)}
-        self._vm_names = [vm.name for vm in fleet.vms.values()
-                          if vm.guest == "generator" and vm.name not in stream_vms
-                          and (vm.port == "vhost-user" or fleet.hosts[vm.host].build == "stock")]
-        if self.moves_per_s:
-            fleet.movable_vms.update(self._vm_names[::MOVABLE_VM_STRIDE])
+        names = [vm.name for vm in fleet.vms.values()
+                 if vm.guest == "generator" and vm.name not in stream_vms
+                 and (vm.port == "vhost-user" or fleet.hosts[vm.host].build == "stock")]
+        self._moved_names = names[::VM_STRIDE]
+        self._changed_names = names[1::VM_STRIDE] + names[2::VM_STRIDE]
+        fleet.hypervisor_vms.update(self._moved_names, self._changed_names)
 
     async def run(self, context: Context) -> None:
         if self.name in context.open_faults:
@@ -157,7 +159,8 @@ class Churn(Step):
     async def _run_intervals(self, context: Context, stop_request: asyncio.Event
                              ) -> tuple[int, int]:
         """Returns the numbers of changes and of moves."""
-        environment, planner = context.environment, ChurnPlanner(context, self._vm_names)
+        environment = context.environment
+        planner = ChurnPlanner(context, self._moved_names, self._changed_names)
         is_leader, start_s = environment.machines.is_leader, time.monotonic()
         due_counts, counts = [0, 0], [0, 0]
 

@@ -28,7 +28,7 @@ def mark_movable(fleet: Fleet, vms: list[Vm], host_names: list[str], key: str) -
         if not can_move(fleet, vm, host_name):
             raise InvalidValue((key,), f"{vm.name} on {vm.host} cannot move to {host_name}: only a "
                                "generator's VM can, between vhost-user ports or between bridges")
-    fleet.movable_vms.update(vm.name for vm in vms)
+    fleet.hypervisor_vms.update(vm.name for vm in vms)
 
 
 async def move_vm(context: Context, vm: Vm, host_name: str, downtime_ms: float,

@@ -1,0 +1,27 @@
+# The cutover under a busy cloud
+
+**Problem.** Every run from kernel VXLAN had a fixed set of VMs, and a power loss left the kernel's devices and programs in place.
+A real cloud deletes, creates and migrates VMs throughout, and a real reboot removes everything that Overlay has installed.
+
+## The lab's design
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Machine 0 draws the changes of each 250 ms, and sends them to the others in one barrier | Every machine draws the same changes, each with its own barriers | Which VMs are free depends on when earlier commands have ended, which only machine 0 knows. Four barriers for each of 20 changes a second on 100 machines are 16,000 messages a second |
+| A `sleep` process in the host's namespace holds the TAP descriptor, and the generator shares it | The generator opens the device | `overlayd` looks for a hypervisor only in its own namespace. With its own devices, a generator waited up to 7.8 s for the RTNL lock, and the run was void |
+| A reboot deletes the devices, programs and tables in the same namespace | A new namespace | The fabric and the generators hold descriptors of the uplink and of the guests' devices. Sysctls therefore outlast a reboot |
+| VMs move only between adopted hosts | Also from and to unmanaged ones | Those moves promise no order, so the checkers would have needed a new excuse |
+
+## What the first runs found
+
+With 5 and 20 hosts, on a loaded machine:
+
+- `take-over` refused a host for as long as its bridge remembered a deleted VM's address.
+- A VM that was added during a `take-over` was reachable through the kernel, and then lost 14 frames at the owner change.
+- After a reboot, the agent of an adopted host wrote kernel entries, so its guests sent past `overlayd` for 300 ms.
+- After a reboot, `overlayd` was live 70 ms before it had bound the existing ports, and lost the frames that its peers sent again.
+
+## Question for one idle machine
+
+Do 40 hosts at 300,000 frames/s, and 100 hosts, keep the promises under this cloud? They create 6,000 and 14,000 devices, whose removal stalls a shared machine for minutes.
+One machine of 32 cores answers it.
