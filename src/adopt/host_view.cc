@@ -7,8 +7,8 @@
 #include "bridge/port_identity.h"
 #include "common/address.h"
 #include "common/toml_reader.h"
-#include "datapath/policy.h"
 #include "inventory/inventory.h"
+#include "schema/rule.h"
 
 namespace overlay::adopt {
 
@@ -74,7 +74,7 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
   std::unordered_map<std::string, NetworkView*> network_by_name;
   for (const schema::Network& network : inventory.networks()) {
     network_by_name[network.name()] = &view.networks_by_vni[network.vni()];
-    view.networks_by_vni[network.vni()].has_tag_rules = !datapath::Policy(network).allows_all();
+    view.networks_by_vni[network.vni()].has_tag_rules = schema::has_denials(network);
   }
   for (const schema::VmSpec& spec : inventory.vms()) {
     NetworkView& network = *network_by_name.at(spec.network());

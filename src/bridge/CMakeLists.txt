@@ -4,4 +4,4 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "[.]bpf[.]cc$")
 add_library(overlay_bridge STATIC ${sources})
 target_link_libraries(overlay_bridge PUBLIC
-  overlay_io overlay_schema absl::strings nlohmann_json::nlohmann_json PkgConfig::xxhash)
+  overlay_io overlay_policy overlay_schema absl::strings nlohmann_json::nlohmann_json PkgConfig::xxhash)

@@ -745,8 +745,8 @@ void PortBinder::apply_tag_rules(const AdoptedNetwork& network,
     std::array<uint64_t, std::extent_v<decltype(slot.denied_sources)>> denied_sources{};
     for (const auto& [source_mac, source_index] : slots) {
       if (!network.policy.allows_all() && source_mac != mac &&
-          !network.policy.allows(network.vms_by_mac.at(source_mac).tags,
-                                 network.vms_by_mac.at(mac).tags)) {
+          !network.policy.delivers_all_frames(network.vms_by_mac.at(source_mac).tags,
+                                              network.vms_by_mac.at(mac).tags)) {
         denied_sources[source_index / 64] |= uint64_t{1} << source_index % 64;
       }
     }

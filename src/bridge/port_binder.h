@@ -17,8 +17,8 @@
 #include "bridge/tunnel_settings.h"
 #include "bridge/tunnel_table.h"
 #include "bridge/vxlan_network.h"
-#include "datapath/policy.h"
 #include "io/bridge_port_filter.h"
+#include "policy/policy.h"
 
 namespace overlay::bridge {
 
@@ -38,7 +38,7 @@ struct AdoptedVm {
 };
 
 struct AdoptedNetwork {
-  datapath::Policy policy;
+  policy::Policy policy;
   std::map<uint64_t, AdoptedVm> vms_by_mac;
   /// The addresses of each of its VMs on all hosts. Needed only if one of `vms_by_mac` is a gateway
   /// or has `extra_macs`.

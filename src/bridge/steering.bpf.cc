@@ -4,7 +4,7 @@
 //
 //   guest -> bridge -> VXLAN device, egress -> the guest's relay -> overlayd
 //   uplink -> socket lookup -> overlayd -> relay -> VXLAN device, ingress -> bridge -> guest
-//   guest -> bridge -> local guest, if the tag rules allow it
+//   guest -> bridge -> local guest, if the rules allow it
 //   guest -> bridge -> the port of a guest that moves, egress -> the sender's relay -> overlayd
 //
 // During an owner change, VXLAN devices and uplinks divert tenant traffic to a hold device.
@@ -32,9 +32,10 @@ extern "C" [[gnu::noinline]] int overlay_guest_ingress(__sk_buff* skb, uint32_t 
   return state != nullptr ? receive_from_guest(skb, *state, {kRoleGuest, slot_index, vni}) : kDrop;
 }
 
-extern "C" [[gnu::noinline]] int overlay_deliver_frame(__sk_buff* skb, uint32_t vni) {
+extern "C" [[gnu::noinline]] int overlay_deliver_frame(__sk_buff* skb, uint32_t vni,
+                                                       uint32_t is_allowed) {
   State* state = find_value(state_map, 0);
-  return state != nullptr ? deliver_admitted_frame(skb, *state, vni) : kDrop;
+  return state != nullptr ? deliver_admitted_frame(skb, *state, vni, is_allowed != 0) : kDrop;
 }
 
 extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
@@ -48,6 +49,9 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       readdress_group_packet(skb, *state);
       return receive_from_uplink(skb, *state, *device);
     case kRoleGuest: {
+      if (const uint64_t entry = overlay_find_rules(device->vni)) {
+        overlay_track_frame(skb, device->slot, entry);
+      }
       const int action = overlay_bypass_bridge(skb, device->slot, device->vni);
       return action != kContinue ? action : overlay_guest_ingress(skb, device->slot, device->vni);
     }
@@ -60,7 +64,7 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
     }
     case kRoleTunnel:
       if (get_admitted_verdict(skb) != 0) {
-        return overlay_deliver_frame(skb, device->vni);
+        return overlay_deliver_frame(skb, device->vni, overlay_judge_admitted(skb, device->vni));
       }
       if ((skb->tc_index & kDeliveryFlag) != 0) {
         overlay_subtract_relayed(skb);
@@ -86,7 +90,8 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
   }
 }
 
-extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
+/// Returns a tc action, or what send_to_guest() does.
+extern "C" [[gnu::noinline]] int overlay_steer_egress(__sk_buff* skb) {
   State* state = find_value(state_map, 0);
   const SteeringDevice* device = find_value(device_map, skb->ifindex);
   if (state == nullptr || device == nullptr) {
@@ -121,4 +126,9 @@ extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
     default:
       return kDrop;
   }
+}
+
+extern "C" [[gnu::section("tc")]] int overlay_egress(__sk_buff* skb) {
+  const int result = overlay_steer_egress(skb);
+  return result >= kLocalFrameFlag ? judge_local_frame(skb, result & kSlotMask) : result;
 }

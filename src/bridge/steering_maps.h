@@ -112,7 +112,8 @@ struct SteeringSlot {
   GuestLocation location;
   /// The guest has sent a frame from `mac`.
   uint32_t is_confirmed;
-  /// One bit for each slot whose frames the network's tag rules do not allow to this one.
+  /// One bit for each slot of which the rules deny some frames to this one. It applies while the
+  /// network is not in the PolicyDirectory, and in the programs of release 0.4.0.
   uint64_t denied_sources[kSlotWordCount];
 };
 

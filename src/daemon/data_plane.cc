@@ -1,6 +1,5 @@
 #include "daemon/data_plane.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
 
@@ -9,8 +8,10 @@
 
 #include "common/system_error.h"
 #include "daemon/event_loop.h"
+#include "daemon/policy/policy_store.h"
 #include "datapath/adopted/receive_maps.h"
 #include "datapath/adopted/transmit_tables.h"
+#include "datapath/policy/rule_enforcer.h"
 #include "datapath/transport/crash_log.h"
 #include "datapath/transport/inbound_snapshots.h"
 #include "io/mapping.h"
@@ -31,13 +32,7 @@ std::shared_ptr<datapath::CrashLog> map_crash_log(const Config& config, uint32_t
   const std::filesystem::path path =
       config.runtime_directory / fmt::format("crash-log-v{}-{}", CrashLog::kVersion, worker_index);
   try {
-    const common::FileDescriptor file = common::check_descriptor(
-        ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open " + path.string());
-    // A write to a page that cannot be allocated would raise SIGBUS.
-    if (const int error = ::posix_fallocate(file.get(), 0, sizeof(CrashLog))) {
-      common::throw_system_error("allocate " + path.string(), error);
-    }
-    const std::shared_ptr<uint8_t> memory = io::map_shared_file(file.get(), sizeof(CrashLog));
+    const std::shared_ptr<uint8_t> memory = io::map_allocated_file(path, sizeof(CrashLog));
     return std::reinterpret_pointer_cast<CrashLog>(memory);
   } catch (const std::system_error& error) {
     spdlog::warn("a restart may lose too-big signals or reorder fragments: {}", error.what());
@@ -89,6 +84,10 @@ DataPlane::DataPlane(const Dependencies& dependencies,
   const Config& config = dependencies.config;
   datapath::EngineConfig engine_config = make_engine_config(dependencies, record);
   shared_state_ = engine_config.shared_state;
+  policies_ = std::make_unique<PolicyStore>(
+      config.runtime_directory, config.uplink.address, shared_state_->connection_tables, [this] {
+        run_on_workers([](Worker& worker) { worker.get_engine().reload_connection_tables(); });
+      });
   datapath::move_snapshots(*record, engine_config.worker_count,
                            [&](uint32_t index) { return map_crash_log(config, index); });
   for (uint32_t index = 0; index < uplinks.size(); ++index) {
@@ -158,6 +157,9 @@ void DataPlane::apply_changes(HostState::Changes changes, const TableSet& tables
       ports_.remove_port(vm);
     }
   }
+  if (changes.tables != nullptr) {
+    policies_->follow_tables(*changes.tables, tables);
+  }
   const std::vector<datapath::VmKey> created_ports = ports_.create_missing_ports(tables);
   run_on_workers([&](Worker& worker) {
     if (changes.tables != nullptr) {
@@ -185,6 +187,8 @@ bool DataPlane::check_devices(const io::LinkTable& links) {
   } else if (error.empty()) {
     error = uplink_health.partial_error;
   }
+  policies_->run_periodic_work();
+  error = error.empty() ? policies_->get_error() : error;
   if (!error.empty() && error != device_error_) {
     spdlog::error("{}", error);
   }
@@ -327,6 +331,34 @@ VmCounterMap DataPlane::collect_vm_counters() {
     counters[datapath::kVmReceivedDrops] += drops.received_count;
   }
   return total;
+}
+
+policy::RuleCounts DataPlane::collect_rule_counters() {
+  policy::RuleCounts total;
+  policies_->add_rule_counts(total);
+  for (const policy::RuleCounts& part : collect_from_workers([](Worker& worker) {
+         policy::RuleCounts counts;
+         worker.get_engine().get_rule_enforcer().add_rule_counts(counts);
+         return counts;
+       })) {
+    for (const auto& [key, count] : part) {
+      total[key] += count;
+    }
+  }
+  return total;
+}
+
+std::vector<policy::DropEvent> DataPlane::take_drop_events() {
+  std::vector<policy::DropEvent> events;
+  policies_->take_drop_events(events);
+  if (shared_state_->has_drop_samples.exchange(false)) {
+    for (uint32_t index = 0; index < workers_.size(); ++index) {
+      run_on_worker(index, [&](Worker& worker) {
+        worker.get_engine().get_rule_enforcer().take_drop_events(events);
+      });
+    }
+  }
+  return events;
 }
 
 std::vector<schema::PeerReport> DataPlane::summarize_peers() {

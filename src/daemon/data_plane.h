@@ -7,8 +7,12 @@
 #include "daemon/membership/host_state.h"
 #include "daemon/port_table.h"
 #include "daemon/worker.h"
+#include "policy/drop_event.h"
+#include "policy/rule_counts.h"
 
 namespace overlay::daemon {
+
+class PolicyStore;
 
 uint64_t generate_incarnation();
 
@@ -52,13 +56,14 @@ class DataPlane {
   PortTable& get_ports() { return ports_; }
   datapath::ReceiveQueues& get_receive_queues() const { return shared_state_->receive_queues; }
   datapath::AddressOwners& get_address_owners() const { return shared_state_->address_owners; }
+  PolicyStore& get_policies() const { return *policies_; }
   datapath::SharedState& get_shared_state() const { return *shared_state_; }
 
   /// Gives the engines `changes`, and makes the ports match `tables`, which includes the changes.
   /// Without changes, it retries ports that could not be created.
   void apply_changes(HostState::Changes changes, const TableSet& tables);
   /// Follows the deletion and the return of the kernel's devices. apply_changes() then creates the
-  /// ports. Returns true if get_error() has changed.
+  /// ports. Also runs the PolicyStore's periodic work. Returns true if get_error() has changed.
   bool check_devices(const io::LinkTable& links);
   void follow_devices(const io::LinkTable& links) { ports_.follow_devices(links); }
   /// Why the uplink or a port carries no traffic. Empty if all work.
@@ -96,6 +101,11 @@ class DataPlane {
   EngineReport get_engine_report();
   CounterMap collect_counters();
   VmCounterMap collect_vm_counters();
+  /// Of the workers and the classifier, for the present rules.
+  policy::RuleCounts collect_rule_counters();
+  /// Returns samples of the frames that were denied since the last call. It wakes the workers only
+  /// if they have some.
+  std::vector<policy::DropEvent> take_drop_events();
   std::vector<schema::PeerReport> summarize_peers();
 
  private:
@@ -104,6 +114,7 @@ class DataPlane {
 
   PortTable ports_;
   std::shared_ptr<datapath::SharedState> shared_state_;
+  std::unique_ptr<PolicyStore> policies_;
   Worker::Group workers_;
   std::string device_error_;
   std::shared_ptr<datapath::TransmitTables> transmit_tables_;

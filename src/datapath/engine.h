@@ -35,6 +35,7 @@ class EchoHandler;
 class LeaseReleases;
 class ReceiveMaps;
 class RevisionVerifier;
+class RuleEnforcer;
 struct TransmitTables;
 
 class Clock {
@@ -201,6 +202,9 @@ class Engine {
   EchoHandler& get_echo_handler();
   RevisionVerifier& get_witnesses();
   LeaseReleases& get_lease_releases();
+  RuleEnforcer& get_rule_enforcer();
+  /// See ConnectionTables::set_table().
+  void reload_connection_tables();
 
   class Implementation;
   /// For the simulation, whose classifier reads the tables directly.

@@ -1,6 +1,7 @@
 // Engine's answers to telemetry, preflight and trace requests.
 #include "datapath/engine_implementation.h"
 #include "datapath/peer_report.h"
+#include "policy/frame_judge.h"
 
 namespace overlay::datapath {
 
@@ -77,9 +78,20 @@ schema::TraceReport Engine::trace_frame(VmKey source, wire::Bytes frame) const {
                                  destination->peer->get_port_index(report.lane()));
     *report.mutable_peer() = make_peer_report(*destination->peer, pipeline.context);
   }
+  const policy::Policy& policy = destination->network->policy;
   report.set_is_allowed_by_policy(
-      destination->network->policy.allows(source_vm->tags, destination->tags));
+      policy.is_audited() ||
+      policy.judge_packet(source_vm->tags, destination->tags, policy::parse_frame(frame))
+          .is_allowed);
   return report.is_allowed_by_policy() ? report : drop(kDropPolicy);
+}
+
+RuleEnforcer& Engine::get_rule_enforcer() { return implementation_->pipeline.ports.get_enforcer(); }
+
+void Engine::reload_connection_tables() {
+  for (const auto& [key, port] : implementation_->pipeline.ports.get_all()) {
+    get_rule_enforcer().reload_table(*port);
+  }
 }
 
 }  // namespace overlay::datapath

@@ -4,6 +4,7 @@
 
 #include "datapath/delivery_scheduler.h"
 #include "datapath/guest_input.h"
+#include "datapath/policy/rule_enforcer.h"
 
 namespace overlay::datapath {
 
@@ -49,6 +50,7 @@ struct LocalPort {
   bool has_staged_broadcast = false;
   PortLoad load;
   VmCounters counters = {};
+  PortRules rules = {};
   /// Null unless a classifier may send some of the guest's frames.
   KernelSource* kernel_source = nullptr;
   /// Null unless the port is captured.
@@ -79,6 +81,7 @@ class LocalPorts {
   void release(LocalPort& port);
   const auto& get_all() const { return ports_; }
   DeliveryScheduler& get_scheduler() { return scheduler_; }
+  RuleEnforcer& get_enforcer() { return enforcer_; }
   /// How often flush() has had staged frames.
   uint64_t get_flush_count() const { return flush_count_; }
 
@@ -171,6 +174,7 @@ class LocalPorts {
   Uplink& uplink_;
   EngineObserver& observer_;
   DeliveryScheduler scheduler_;
+  RuleEnforcer enforcer_{context_};
   absl::btree_map<VmKey, std::unique_ptr<LocalPort>> ports_;
   std::vector<LocalPort*> staged_ports_;
   uint64_t flush_count_ = 0;

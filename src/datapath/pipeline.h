@@ -15,13 +15,9 @@
 
 namespace overlay::datapath {
 
-/// What the rules judge a frame by. Without either field, that is its VM's tags in the tables.
+/// What is known of a frame's sender.
 struct SourceTags {
-  /// The tag option.
-  wire::Bytes option = {};
-  /// For a frame that does not identify its VM: Policy::match_source() of each possible sender. All
-  /// of them must be allowed.
-  std::span<const Policy::RuleSet> possible_senders = {};
+  SenderTags sender = {};
   /// See GatewaySources::Verdict.
   HoldQueue* hold_queue = nullptr;
   /// The frame is from an unmanaged host, and others may come through a StaleEntryRelay.
@@ -162,9 +158,6 @@ class Pipeline final : private MoveForwarder {
   wire::Bytes clamp_mss(const Vm& destination, const ValidatedFrame& frame);
   /// Applies the policy.
   void deliver(const Vm& source, const SourceTags& tags, const Vm& destination, wire::Bytes frame);
-  /// Returns false, after counting the drop, if the policy denies a frame for `destination`.
-  bool check_policy(const Policy::RuleSet& source_rules, const SourceTags& tags,
-                    const Vm& destination);
   void deliver_allowed_frame(const Vm& source, const SourceTags& tags, const Vm& destination,
                              wire::Bytes frame);
   /// Delivers a broadcast that is addressed to this whole host.
@@ -176,8 +169,8 @@ class Pipeline final : private MoveForwarder {
   Uplink& uplink_;
   EngineObserver& observer_;
   uint32_t broadcast_count_ = 0;
-  /// The storage of SourceTags::possible_senders.
-  std::vector<Policy::RuleSet> possible_senders_;
+  /// The storage of SenderTags::possible_senders.
+  std::vector<policy::Tags> possible_senders_;
   /// The current batch has one frame, and its port will be polled again.
   bool may_split_broadcast_ = false;
   /// Those with a PartialBroadcast.

@@ -60,8 +60,7 @@ void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, con
                                  wire::Bytes frame) {
   tables.update_members(*source.network);
   const FanOutMeter meter(context, ports, source.network->local_vms);
-  const bool allows_all = source.network->policy.allows_all();
-  const Policy::RuleSet source_rules = match_source_rules(source, tags.option);
+  const bool has_rules = source.network->policy.has_rules();
   for (const Vm* destination : source.network->local_vms) {
     if (destination != &source && !has_bridge_copy(source, *destination) &&
         !(sender == context.config.address && annotation_ == 0 &&
@@ -69,7 +68,8 @@ void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, con
           !is_diverted(source, *destination)) &&
         (!(source.is_moving || destination->is_moving) ||
          moves.admit_frame(sender, source, *destination, frame, /*is_shared=*/true)) &&
-        (allows_all || check_policy(source_rules, tags, *destination))) {
+        (!has_rules ||
+         ports.get_enforcer().admit_frame(source, tags.sender, *destination, frame))) {
       destination->port->has_staged_broadcast = true;
       deliver_allowed_frame(source, tags, *destination, frame);
     }

@@ -260,7 +260,7 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
 [[gnu::always_inline]] inline void Pipeline::receive_frame(const InboundPacket& packet,
                                                            const wire::TunnelHeader& header,
                                                            Vm* source, Vm* destination) {
-  SourceTags tags = {.option = header.tags};
+  SourceTags tags = {.sender = {.option = header.tags}};
   if (!moves.get_relay().empty() && (source == nullptr || is_on_unmanaged_host(*source)))
       [[unlikely]] {
     if (handle_relay_frame(packet, header, source, destination)) {
@@ -311,7 +311,7 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
     source->network->extra_addresses.claim_address_for_host(packet.source, frame.source);
     if (header.tags.empty() && !source->network->policy.allows_all()) {
       possible_senders_ = match_possible_senders(*source->network, packet, frame.source);
-      tags.possible_senders = possible_senders_;
+      tags.sender.possible_senders = possible_senders_;
       if (!source->network->extra_addresses.is_listed(frame.source) &&
           frame.source != source->key.mac && !context.is_unmanaged &&
           !always_carries_tags(*source->network, packet.format)) {
@@ -342,9 +342,7 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
     const bool is_late =
         destination != nullptr && destination->placement.has_left(context.config.address);
     if (is_late && frame.source == source->key.mac && packet.ecn != kEcnCongestionExperienced) {
-      const Policy& policy = source->network->policy;
-      if (policy.allows_match(match_source_rules(*source, tags.option),
-                              policy.match_destination(destination->tags)) &&
+      if (ports.get_enforcer().allows_late_frame(*source, tags.sender, *destination, frame.bytes) &&
           moves.get_removed_ports().retain_frame(packet.source, *source, *destination,
                                                  frame.bytes)) {
         return;

@@ -4,25 +4,25 @@
 
 namespace overlay::datapath {
 
-std::vector<Policy::RuleSet> match_possible_senders(const Network& network,
-                                                    const InboundPacket& packet,
-                                                    wire::MacAddress mac) {
-  std::vector<Policy::RuleSet> rule_sets;
+std::vector<policy::Tags> match_possible_senders(const Network& network,
+                                                 const InboundPacket& packet,
+                                                 wire::MacAddress mac) {
+  std::vector<policy::Tags> tag_lists;
   bool has_untagged_sender = false;
   for (const Vm* vm : network.extra_addresses.get_candidates(mac)) {
     if (vm->placement.may_send_from(packet.source)) {
-      rule_sets.push_back(network.policy.match_source(vm->tags));
+      tag_lists.emplace_back(vm->tags);
       has_untagged_sender |= vm->tags.empty();
     }
   }
   if (always_carries_tags(network, packet.format)) {
     // The sender has no tags. If the tables list no such VM, they or the sender's are outdated.
     if (has_untagged_sender) {
-      rule_sets.clear();
+      tag_lists.clear();
     }
-    rule_sets.push_back(network.policy.match_source({}));
+    tag_lists.emplace_back();
   }
-  return rule_sets;
+  return tag_lists;
 }
 
 Pipeline::ResolvedFrame Pipeline::resolve_frame(const InboundPacket& packet, uint32_t vni,
@@ -103,14 +103,14 @@ void Pipeline::deliver_released_frame(wire::Ipv4Address sender, VmKey destinatio
   } else if (destination == nullptr || destination->port == nullptr) {
     ++context.counters[kDropUnknownDestination];
   } else {
-    std::vector<Policy::RuleSet> possible_senders;
+    std::vector<policy::Tags> possible_senders;
     if (source->key.mac != validated.source) {
       InboundPacket packet = {};
       packet.source = sender;
       packet.format = wire::kOldFormat;
       possible_senders = match_possible_senders(*source->network, packet, validated.source);
     }
-    deliver(*source, {.possible_senders = possible_senders}, *destination,
+    deliver(*source, {.sender = {.possible_senders = possible_senders}}, *destination,
             ports.copy_frame(validated));
     ports.flush();
   }

@@ -206,6 +206,9 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
     vm_index.prefetch_bucket(hashes[valid_count]);
     valid_frames_[valid_count++] = frame;
   }
+  if (source.port->rules.is_tracked) {
+    ports.get_enforcer().track_frames(*source.port, std::span(valid_frames_).first(valid_count));
+  }
   may_split_broadcast_ = valid_count == 1 && max_copy_count <= kBatchSize;
   std::array<Vm*, kBatchSize> destinations;
   for (size_t index = 0; index < valid_count; ++index) {

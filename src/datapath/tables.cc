@@ -218,7 +218,7 @@ void Tables::set_network(const schema::Network& entry, VmListener& listener) {
     network = std::make_unique<Network>();
   }
   network->name = entry.name();
-  network->policy = Policy(entry);
+  network->policy = policy::Policy(entry);
   network->are_members_current = false;
   bool has_new_headers =
       std::exchange(network->may_omit_tags, entry.omit_tags_to_fit()) != entry.omit_tags_to_fit();
@@ -343,10 +343,11 @@ void Tables::set_local(Vm& vm, bool is_local) {
     context_.option_usage.add_vm(*vm.counted_options);
     vm.port = &ports_.get_or_create(vm.key);
     vm.port->vm = &vm;
-    vm.destination_rules = vm.network->policy.match_destination(vm.tags);
+    ports_.get_enforcer().configure_port(*vm.port, vm);
     get_encapsulation(vm);
   } else if (vm.port != nullptr) {
     vm.port->vm = nullptr;
+    ports_.get_enforcer().clear_port(*vm.port);
     ports_.release(*std::exchange(vm.port, nullptr));
   }
 }

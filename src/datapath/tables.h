@@ -6,8 +6,8 @@
 #include "datapath/local_ports.h"
 #include "datapath/membership/extra_addresses.h"
 #include "datapath/peer.h"
-#include "datapath/policy.h"
 #include "datapath/vm_index.h"
+#include "policy/policy.h"
 #include "protocol/migration/placement.h"
 
 namespace overlay::datapath {
@@ -32,8 +32,6 @@ struct alignas(64) Vm {
   bool needs_grants = false;
   VmKey key;
   std::vector<uint32_t> tags;
-  /// Only for local VMs: Policy::match_destination() of `tags`.
-  Policy::RuleSet destination_rules;
   std::vector<wire::MacAddress> extra_macs;
   protocol::Placement placement;
   /// What Context::option_usage counts for a local VM.
@@ -41,7 +39,7 @@ struct alignas(64) Vm {
 };
 
 struct Network {
-  Policy policy;
+  policy::Policy policy;
   bool may_omit_tags = false;
   bool has_loss_repair = false;
   protocol::Time loss_repair_ended_at = protocol::kDistantPast;

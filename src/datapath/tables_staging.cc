@@ -25,7 +25,7 @@ void Tables::start_staging(const schema::TableUpdate& update) {
         !removed_vnis.contains(entry.vni())) {
       Network& network = *(staged_->networks[entry.vni()] = std::make_unique<Network>());
       network.name = entry.name();
-      network.policy = Policy(entry);
+      network.policy = policy::Policy(entry);
       network.may_omit_tags = entry.omit_tags_to_fit();
       network.has_loss_repair = entry.loss_repair();
     }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <string>
 
 namespace overlay::io {
 
@@ -16,6 +17,8 @@ using Mapping = std::unique_ptr<uint8_t, Unmapper>;
 
 /// Each throws std::system_error.
 Mapping map_shared_file(int descriptor, size_t size, uint64_t offset = 0);
+/// Creates the file if it is missing. Its pages are allocated, so that no write raises SIGBUS.
+Mapping map_allocated_file(const std::string& path, size_t size);
 /// Pages take no memory until they are written.
 Mapping map_private_memory(size_t size);
 

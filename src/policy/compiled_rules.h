@@ -18,10 +18,11 @@ inline constexpr uint32_t kRuleWordCount = kMaxRuleCount / 64;
 /// One bit for each rule, in order.
 using RuleSet = std::array<uint64_t, kRuleWordCount>;
 
-/// The rules whose tag conditions a VM satisfies, in each of its two roles.
+/// The rules whose tag conditions a VM satisfies, in each of its two roles. Linux rejects a
+/// BPF function's parameter whose type has methods, as std::array does.
 struct EndpointRules {
-  RuleSet as_source;
-  RuleSet as_destination;
+  uint64_t as_source[kRuleWordCount];
+  uint64_t as_destination[kRuleWordCount];
 };
 
 /// A node of the radix tree from a Service to its RuleSet. The levels take the class, the upper 10
@@ -150,7 +151,7 @@ OVERLAY_POLICY_STEP Verdict match_rules(const RulesView& rules, const EndpointRu
   for (uint32_t index = 0; index < kRuleWordCount; ++index) {
     if (const uint64_t matches =
             source.as_source[index] & destination.as_destination[index] & service_rules[index]) {
-      const uint32_t bit_index = __builtin_ctzll(matches);
+      const uint32_t bit_index = find_lowest_bit(matches);
       return {static_cast<uint16_t>(index * 64 + bit_index), Reason::kByRule,
               (header.allowing_rules[index] >> bit_index & 1) != 0};
     }

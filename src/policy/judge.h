@@ -38,8 +38,10 @@ OVERLAY_POLICY_STEP Transitions select_sent_transitions(const Packet& packet) {
 /// For each frame that a VM of a stateful network sends, before it is forwarded.
 template <typename Steps>
 OVERLAY_POLICY_STEP void track_sent_packet(Steps& steps, const Packet& packet) {
-  if (const Transitions transitions = select_sent_transitions(packet);
-      transitions != 0 && steps.may_open_connection(packet.service)) {
+  const Transitions transitions = select_sent_transitions(packet);
+  // A later rule could let the VM resume an accepted connection as its own.
+  if (transitions == tabulate_transitions(Event::kSentSynAck) ||
+      (transitions != 0 && steps.may_open_connection(packet.service))) {
     steps.update_connection(make_connection_key(packet, /*is_sent=*/true), transitions);
   }
 }

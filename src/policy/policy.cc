@@ -17,7 +17,9 @@ constexpr uint32_t kPortsPerPage = 1 << kLowPortBitCount;
 
 using Rules = std::span<const schema::Rule* const>;
 
-void insert_rule(RuleSet& rules, size_t index) { rules[index / 64] |= uint64_t{1} << index % 64; }
+void insert_rule(std::span<uint64_t> rules, size_t index) {
+  rules[index / 64] |= uint64_t{1} << index % 64;
+}
 
 RuleSet join_sets(RuleSet first, const RuleSet& second) {
   std::ranges::transform(first, second, first.begin(), std::bit_or());
@@ -255,6 +257,12 @@ Verdict Policy::judge_packet(Tags source_tags, Tags destination_tags, const Pack
   }
   const EndpointRules destination = match_tags(destination_tags);
   return FrameSteps{get_view(), destination}.judge_frame(match_tags(source_tags), {}, packet);
+}
+
+bool Policy::delivers_all_frames(Tags source_tags, Tags destination_tags) const {
+  return is_audited() || judge_packet(source_tags, destination_tags,
+                                      {.service = make_service(kUnknownProtocolClass)})
+                             .is_allowed;
 }
 
 Verdict Policy::judge_reply(Tags opener_tags, Tags responder_tags, const Packet& request) const {

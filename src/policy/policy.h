@@ -38,6 +38,8 @@ class Policy {
   /// True if both have the same rules and settings.
   bool operator==(const Policy& other) const;
 
+  /// True if every frame between VMs with those tags is allowed, or the network audits.
+  bool delivers_all_frames(Tags source_tags, Tags destination_tags) const;
   /// The verdict on a packet that belongs to no connection.
   Verdict judge_packet(Tags source_tags, Tags destination_tags, const Packet& packet) const;
   /// The verdict on the reply to `request`, once that has been delivered.

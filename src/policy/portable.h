@@ -22,6 +22,18 @@ OVERLAY_POLICY_STEP uint64_t mask_index(uint64_t value, uint64_t mask) {
   return value & mask;
 }
 
+/// `word` is not 0.
+OVERLAY_POLICY_STEP uint32_t find_lowest_bit(uint64_t word) {
+#ifdef __bpf__
+  // Clang 14 crashes on the other form, and would turn this into it.
+  uint64_t lower_bits = ~word & (word - 1);
+  asm volatile("" : "+r"(lower_bits));
+  return __builtin_popcountll(lower_bits);
+#else
+  return __builtin_ctzll(word);
+#endif
+}
+
 /// Reads a word that another thread, process or CPU can write.
 OVERLAY_POLICY_STEP uint64_t load_word(const uint64_t& word) {
 #ifdef __bpf__

@@ -1,4 +1,4 @@
-#include "datapath/policy.h"
+#include "policy/policy.h"
 
 #include <random>
 
@@ -26,10 +26,10 @@ TEST(Policy, AgreesWithAScanOfTheRules) {
     std::ranges::generate(tags, [&] { return generator() % 40; });
     return tags;
   };
-  for (int rule_count = 0; rule_count < 300; ++rule_count) {
+  for (uint32_t rule_count = 0; rule_count <= policy::kMaxRuleCount; ++rule_count) {
     schema::Network network;
     network.set_default_deny(generator() % 2 == 0);
-    for (int index = 0; index < rule_count; ++index) {
+    for (uint32_t index = 0; index < rule_count; ++index) {
       schema::Rule& rule = *network.add_rules();
       rule.set_allow(generator() % 2 == 0);
       if (generator() % 30 != 0) {
@@ -39,11 +39,11 @@ TEST(Policy, AgreesWithAScanOfTheRules) {
         rule.set_destination_tag(generator() % 40);
       }
     }
-    const datapath::Policy policy(network);
+    const policy::Policy policy(network);
     for (int index = 0; index < 100; ++index) {
       const std::vector<uint32_t> source_tags = make_tags();
       const std::vector<uint32_t> destination_tags = make_tags();
-      ASSERT_EQ(policy.allows(source_tags, destination_tags),
+      ASSERT_EQ(policy.judge_packet(source_tags, destination_tags, {}).is_allowed,
                 scan_rules(network, source_tags, destination_tags));
     }
   }

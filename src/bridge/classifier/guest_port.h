@@ -3,6 +3,7 @@
 
 #include "bridge/classifier/frames.h"
 #include "bridge/classifier/owner_change.h"
+#include "bridge/fast_path/policy_verdict.h"
 #include "bridge/fast_path/transmit.h"
 
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
@@ -198,6 +199,10 @@ inline bool is_receiver(uint32_t tc_index, uint32_t slot_index) {
           1) != 0;
 }
 
+/// With the sender's slot, in place of a tc action: the frame needs judge_local_frame(), for which
+/// the caller's stack frame leaves no room.
+inline constexpr int kLocalFrameFlag = 1 << 16;
+
 inline int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
                          const SteeringDevice* origin) {
   // The bridge may flood a frame from overlayd to guests that it is not for.
@@ -238,38 +243,60 @@ inline int send_to_guest(__sk_buff* skb, State& state, const SteeringDevice& dev
       action != kContinue) {
     return action;
   }
-  const bool is_denied =
-      (destination->denied_sources[source_index / 64] >> source_index % 64 & 1) != 0;
-  return is_denied ? count_guest_drop(state, kDeniedByRules, device.vni, *destination,
-                                      &GuestDrops::received_count)
-                   : kContinue;
+  return kLocalFrameFlag | source_index;
+}
+
+/// For a frame that may go to the guest. Returns kContinue unless its port is held.
+inline int hold_for_guest(__sk_buff* skb) {
+  volatile PortHold* hold = find_value(port_hold_map, 0);
+  if (hold == nullptr || hold->port_ifindex != skb->ifindex || (hold->gate & kHoldActive) == 0) {
+    return kContinue;
+  }
+  const uint32_t hold_ifindex = find_hold_device(kPortHoldDevice);
+  if (hold_ifindex == 0 || !begin_hold(hold->gate)) {
+    return kContinue;
+  }
+  // The gate may have closed for another port since the first check. It cannot from here on.
+  if (hold->port_ifindex != skb->ifindex) {
+    __sync_fetch_and_add(&hold->gate, -kHoldBacklogIncrement);
+    return kContinue;
+  }
+  return finish_hold(skb, hold->gate, hold_ifindex, skb->ifindex & 0xffff);
 }
 
 /// The hold follows the rules, so a released frame passes without them.
 inline int send_or_hold_for_guest(__sk_buff* skb, State& state, const SteeringDevice& device,
                                   const SteeringDevice* origin) {
   volatile PortHold* hold = find_value(port_hold_map, 0);
-  if (hold == nullptr || hold->port_ifindex != skb->ifindex) {
-    return send_to_guest(skb, state, device, origin);
-  }
-  if (const SteeringDevice* ingress = find_value(device_map, skb->ingress_ifindex);
-      ingress != nullptr && ingress->role == kRolePortHold) {
-    return kContinue;
+  if (hold != nullptr && hold->port_ifindex == skb->ifindex) {
+    if (const SteeringDevice* ingress = find_value(device_map, skb->ingress_ifindex);
+        ingress != nullptr && ingress->role == kRolePortHold) {
+      return kContinue;
+    }
   }
   const int action = send_to_guest(skb, state, device, origin);
-  if (action != kContinue || (hold->gate & kHoldActive) == 0) {
-    return action;
+  return action == kContinue ? hold_for_guest(skb) : action;
+}
+
+/// The rest of send_to_guest(), for a frame from the guest of `source_index`.
+inline int judge_local_frame(__sk_buff* skb, uint32_t source_index) {
+  State* state = find_value(state_map, 0);
+  const SteeringDevice* device = find_value(device_map, skb->ifindex);
+  Slot* source = find_value(slot_map, source_index);
+  Slot* destination = device != nullptr ? find_value(slot_map, device->slot) : nullptr;
+  if (state == nullptr || source == nullptr || destination == nullptr) {
+    return kDrop;
   }
-  const uint32_t hold_ifindex = find_hold_device(kPortHoldDevice);
-  if (hold_ifindex == 0 || !begin_hold(hold->gate)) {
-    return action;
-  }
-  // The gate may have closed for another port since the first check. It cannot from here on.
-  if (hold->port_ifindex != skb->ifindex) {
-    __sync_fetch_and_add(&hold->gate, -kHoldBacklogIncrement);
-    return action;
-  }
-  return finish_hold(skb, hold->gate, hold_ifindex, skb->ifindex & 0xffff);
+  const uint32_t vni = device->vni;
+  const int verdict =
+      overlay_judge_frame(skb, vni, source->mac, destination->mac, /*is_peer_local=*/1);
+  const bool is_denied =
+      verdict == kNoRules
+          ? (destination->denied_sources[source_index / 64] >> source_index % 64 & 1) != 0
+          : verdict == kRulesDeny;
+  return is_denied ? count_guest_drop(*state, kDeniedByRules, vni, *destination,
+                                      &GuestDrops::received_count)
+                   : hold_for_guest(skb);
 }
 
 /// An ifb device returns a frame to the egress whose filter has redirected it. That filter runs

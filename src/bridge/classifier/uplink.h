@@ -224,7 +224,7 @@ inline int receive_from_uplink(__sk_buff* skb, State& state, const SteeringDevic
   const bool is_run = may_be_datagram_run(skb, packet);
   if (const int action = is_run ? kPunt : overlay_admit_packet(skb, &packet); action != kPunt) {
     record_detour(ip, 0);
-    return action;
+    return action == kNeedsVerdict ? overlay_deliver_if_allowed(skb) : action;
   }
   return overlay_punt_packet(skb, &packet, is_run, device.slot);
 }

@@ -1,5 +1,6 @@
 // The first step of the receive path, at an uplink's ingress. It admits a packet only if overlayd
-// would do nothing but deliver it to one guest. It punts all others, also those that a rule denies.
+// would do nothing but apply the rules and deliver it to one guest. It punts all others. The rules
+// are applied to the decapsulated frame, so that denied packets do not occupy overlayd.
 //
 // An admitted packet goes on through the IP stack to its network's VXLAN device, which handles
 // checksums, fragments, ECN, aggregates and GRO. Only a packet that needs none of that is
@@ -13,22 +14,10 @@
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
 
-/// A result of admit_packet() that is no tc action.
+/// The results of admit_packet() that are no tc action.
 inline constexpr int kPunt = -2;
-
-inline bool is_allowed(const datapath::ReceiveSource& source,
-                       const datapath::ReceiveDestination& destination) {
-  if (source.policy_id != destination.policy_id) {
-    return false;
-  }
-#pragma unroll
-  for (uint32_t index = 0; index < datapath::kRuleWordCount; ++index) {
-    if (const uint64_t matches = source.rules[index] & destination.rules[index]) {
-      return (matches & -matches & destination.allowing_rules[index]) != 0;
-    }
-  }
-  return destination.allows_by_default != 0;
-}
+/// The rules need more stack than its call leaves.
+inline constexpr int kNeedsVerdict = -3;
 
 /// True if the packet has no option, or exactly that of the inventory's tags. The rules then see
 /// the same tags in both cases. Sets `option_sum` to its sum_words().
@@ -208,11 +197,14 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
   const ReceiveMode mode = get_receive_mode(packet.is_geneve);
   const uint64_t now_ns = get_time_ns();
   uint64_t option_sum = 0;
+  const bool has_rules = destination->has_rules != 0;
   const bool is_admissible =
       source != nullptr && destination->is_open != 0 && mode != kReceiveSlow &&
       state.owner == kOwnerDaemon && now_ns < load_once(tables->expiry_ns) &&
       source->host == packet.get_source() && load_once(peer.address) == packet.get_source() &&
-      is_allowed(*source, *destination) && check_option(skb, packet, *source, option_sum) &&
+      source->network_id == destination->network_id &&
+      (!has_rules || overlay_find_rules(destination_key.vni) != 0) &&
+      check_option(skb, packet, *source, option_sum) &&
       load_once(source->key.mac) == source_key.mac &&
       load_once(source->key.vni) == source_key.vni &&
       load_once(destination->key.mac) == destination_key.mac &&
@@ -237,14 +229,17 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
   record_last_packet(skb, packet, frame, is_parsed, now_ns);
   if (mode == kReceiveDirect && is_parsed && get_port_mode(slot_index) == kBypassPath &&
       may_skip_stack(skb, packet, frame, group)) {
-    Slot* slot = find_value(slot_map, slot_index);
-    if (slot == nullptr || !decapsulate_packet(skb, packet, frame) ||
-        !finish_delivery(skb, *tables, port, admission, frame, slot_index)) {
+    if (!decapsulate_packet(skb, packet, frame)) {
       return kDrop;
     }
-    count_kernel_frames(kReceivedByBypass, 1);
-    skb->priority = kBypassPriority | packet.get_vni();
-    return redirect_packet(slot->ifindex, 0);
+    const DirectDelivery delivery = {admission, slot_index, packet.get_vni()};
+    if (!has_rules) {
+      return deliver_directly(skb, *tables, delivery, /*is_allowed=*/true);
+    }
+    if (DirectDelivery* pending = find_value(direct_map, 0)) {
+      *pending = delivery;
+    }
+    return kNeedsVerdict;
   }
   if (packet.is_geneve && !convert_to_vxlan(skb, packet, option_sum, state.vxlan_port)) {
     return kDrop;

@@ -3,8 +3,24 @@
 
 #include "bridge/classifier/frames.h"
 #include "bridge/fast_path/eligibility.h"
+#include "bridge/fast_path/policy_verdict.h"
 #include "bridge/fast_path/receive_maps.h"
 #include "bridge/fast_path/receive_mss.h"
+
+namespace overlay::bridge::bpf {
+
+struct DirectDelivery {
+  Admission admission;
+  uint32_t slot_index;
+  uint32_t vni;
+};
+
+extern "C" {
+/// That of the frame for which admit_packet() has returned kNeedsVerdict on this CPU.
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, DirectDelivery, 1, 0> direct_map;
+}
+
+}  // namespace overlay::bridge::bpf
 
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
@@ -30,22 +46,42 @@ inline bool count_delivery(datapath::ReceivePeer& peer, ReceivePath path, uint32
 }
 
 /// Counts the decapsulated `frame`, and addresses it to the guest of `slot_index`. Returns false if
-/// it must be dropped.
+/// it must be dropped. A frame that the rules deny counts for its path too, since it has arrived.
 inline bool finish_delivery(__sk_buff* skb, datapath::ReceiveTables& tables,
                             datapath::ReceivePort& port, const Admission& admission,
-                            const InnerFrame& frame, uint32_t slot_index) {
+                            const InnerFrame& frame, uint32_t slot_index, bool is_allowed) {
   if (admission.is_leased && !count_delivery(get_element(tables.peers, admission.peer_index),
                                              admission.path, frame.segment_count)) {
     count_for_port(port, datapath::kKernelFencedDrops, frame.segment_count);
+    return false;
+  }
+  note_traffic(tables);
+  if (!is_allowed) {
+    count_for_port(port, datapath::kKernelDeniedVxlan + admission.path.get_format(),
+                   frame.segment_count);
     return false;
   }
   count_for_port(port, datapath::kKernelReceivedVxlan + admission.path.get_format(),
                  frame.segment_count);
   count_for_port(port, datapath::kKernelReceivedBytes,
                  skb->len + (frame.segment_count - 1) * frame.header_size);
-  note_traffic(tables);
   skb->tc_index = kDeliveryFlag | slot_index;
   return true;
+}
+
+/// Gives a frame that an uplink's hook has decapsulated to its guest's port.
+inline int deliver_directly(__sk_buff* skb, datapath::ReceiveTables& tables,
+                            const DirectDelivery& delivery, bool is_allowed) {
+  Slot* slot = find_value(slot_map, delivery.slot_index);
+  if (slot == nullptr ||
+      !finish_delivery(skb, tables, get_element(tables.ports, delivery.admission.port_index),
+                       delivery.admission, InnerFrame{.segment_count = 1}, delivery.slot_index,
+                       is_allowed)) {
+    return kDrop;
+  }
+  count_kernel_frames(kReceivedByBypass, 1);
+  skb->priority = kBypassPriority | delivery.vni;
+  return redirect_packet(slot->ifindex, 0);
 }
 
 /// GRO can append segments of the next period to a packet. They are what `period` lacks.
@@ -72,7 +108,7 @@ inline const SteeringDevice* find_bypassed_tunnel(__sk_buff* skb, const Steering
 }
 
 /// For the ingress of a VXLAN device, if get_admitted_verdict() is not 0.
-inline int deliver_admitted_frame(__sk_buff* skb, State& state, uint32_t vni) {
+inline int deliver_admitted_frame(__sk_buff* skb, State& state, uint32_t vni, bool is_allowed) {
   datapath::ReceiveTables* tables = find_value(receive_map, 0);
   if (tables == nullptr) {
     return kDrop;
@@ -97,7 +133,7 @@ inline int deliver_admitted_frame(__sk_buff* skb, State& state, uint32_t vni) {
     count_for_port(port, datapath::kKernelOverloadDrops, frame.segment_count);
     return kDrop;
   }
-  if (!finish_delivery(skb, *tables, port, admission, frame, slot_index)) {
+  if (!finish_delivery(skb, *tables, port, admission, frame, slot_index, is_allowed)) {
     return kDrop;
   }
   if (const uint32_t max_frame_size = load_once(port.max_frame_size);
@@ -116,3 +152,14 @@ inline int deliver_admitted_frame(__sk_buff* skb, State& state, uint32_t vni) {
 
 }  // namespace overlay::bridge::bpf
 #pragma clang attribute pop
+
+/// Follows the result kNeedsVerdict.
+extern "C" [[gnu::noinline]] int overlay_deliver_if_allowed(__sk_buff* skb) {
+  using namespace overlay::bridge::bpf;
+  overlay::datapath::ReceiveTables* tables = find_value(receive_map, 0);
+  const DirectDelivery* delivery = find_value(direct_map, 0);
+  return tables != nullptr && delivery != nullptr
+             ? deliver_directly(skb, *tables, *delivery,
+                                overlay_judge_admitted(skb, delivery->vni) != 0)
+             : kDrop;
+}

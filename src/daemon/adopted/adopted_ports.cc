@@ -506,7 +506,7 @@ std::optional<bridge::AdoptedNetwork> AdoptedPorts::read_network(Classifier& cla
       continue;
     }
     if (!adopted) {
-      adopted.emplace().policy = datapath::Policy(network->second);
+      adopted.emplace().policy = policy::Policy(network->second);
       if (record_ && record_->bridge_names.contains(key.vni)) {
         adopted->bridge_name = record_->bridge_names.at(key.vni);
       }

@@ -1,6 +1,7 @@
 #include "daemon/adopted/receive_lease.h"
 
 #include "bridge/fast_path/receive_map_access.h"
+#include "daemon/policy/policy_store.h"
 
 namespace overlay::daemon {
 namespace {
@@ -35,6 +36,9 @@ ReceiveLease::ReceiveLease(EventLoop& loop, HostResources& host)
 void ReceiveLease::follow_classifier(const bridge::Steering* steering) {
   if (host_.data_plane) {
     update_receive_maps(*host_.data_plane, steering);
+    const std::shared_ptr<ReceiveMaps>& maps = host_.data_plane->get_receive_maps();
+    host_.data_plane->get_policies().follow_classifier(maps ? steering->get_ingress_program() : -1,
+                                                       maps ? maps->id : 0);
     renew_lease();
   }
 }

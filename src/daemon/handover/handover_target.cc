@@ -11,6 +11,7 @@
 #include "daemon/handover/handover.h"
 #include "daemon/handover/memory_file.h"
 #include "daemon/heap_reserve.h"
+#include "daemon/policy/policy_store.h"
 #include "daemon/realtime_priority.h"
 #include "daemon/signals.h"
 #include "datapath/queue_copier.h"
@@ -141,6 +142,7 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
       dependencies, record, import_uplinks(uplink_config, preparation, descriptors));
   host.data_plane->get_ports().follow_assignment(preparation.assignment());
   host.state.mark_unsaved();
+  host.data_plane->get_policies().follow_tables(preparation.tables(), host.state.get_tables());
   load_tables(*host.data_plane, preparation.tables());
   for (const admin::Port& port : preparation.ports()) {
     import_port(host, port, descriptors);

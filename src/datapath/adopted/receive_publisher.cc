@@ -9,10 +9,13 @@ constexpr protocol::Duration kSliceInterval = std::chrono::microseconds(500);
 
 EndpointKey to_endpoint_key(VmKey key) { return {key.mac, key.vni}; }
 
-/// False for a network with more rules than the inventory allows.
-bool copy_rules(const Policy::RuleSet& rules, RuleBits& bits) {
-  std::copy_n(rules.begin(), std::min(rules.size(), bits.size()), bits.begin());
-  return rules.size() <= bits.size();
+/// It is the same in every process.
+uint64_t get_network_id(const Network& network) {
+  uint64_t id = 0;
+  for (const char character : network.name) {
+    id = wire::mix_bits(id + 1) ^ character;
+  }
+  return id;
 }
 
 /// True if no frame from or for `vm` has another way than the direct one.
@@ -88,9 +91,9 @@ void ReceivePublisher::follow_networks(uint32_t first_vni, uint32_t last_vni) {
     update_destination(key);
   }
   for (const VmKey key : list_keys(sources_, first_vni, last_vni)) {
-    // A source with another policy matches no destination any more.
+    // A source of another network matches no destination any more.
     const Network* network = tables_.find_network(key.vni);
-    if (network != nullptr && network->policy.get_id() == sources_[key].policy_id) {
+    if (network != nullptr && get_network_id(*network) == sources_[key].network_id) {
       update_source(key);
     } else {
       pending_sources_.push_back(key);
@@ -165,10 +168,15 @@ std::optional<ReceiveSource> ReceivePublisher::make_source(const Vm& vm) {
   ReceivePeer* peer = vm.peer != nullptr && vm.port == nullptr && is_at_rest(vm)
                           ? maps_.get_or_add_peer(vm.host)
                           : nullptr;
-  const Policy& policy = vm.network->policy;
-  ReceiveSource source = {.key = to_endpoint_key(vm.key), .policy_id = policy.get_id()};
-  if (peer == nullptr || !copy_rules(policy.match_source(vm.tags), source.rules)) {
+  if (peer == nullptr && !sources_.contains(vm.key)) {
     return std::nullopt;
+  }
+  ReceiveSource source = {.key = to_endpoint_key(vm.key),
+                          .network_id = get_network_id(*vm.network),
+                          .tag_count = static_cast<uint32_t>(vm.tags.size())};
+  std::ranges::copy(vm.tags, source.tags.begin());
+  if (peer == nullptr) {
+    return source;
   }
   update_peer(*vm.peer, *peer);
   source.host = vm.host;
@@ -211,17 +219,14 @@ void ReceivePublisher::update_destination(VmKey key) {
   const size_t max_frame_size = vm->encapsulation->get_max_frame_size(context_.get_link_mtu());
   std::atomic_ref(port->max_frame_size).store(context_.clamps_mss ? max_frame_size : 0);
 
-  const Policy& policy = vm->network->policy;
   ReceiveDestination destination = {
       .key = to_endpoint_key(key),
-      .policy_id = policy.get_id(),
+      .network_id = get_network_id(*vm->network),
       .port_index = static_cast<uint32_t>(port - maps_.tables->ports.data()),
-      .allows_by_default = policy.allows_by_default()};
+      .has_rules = vm->network->policy.has_rules()};
   const auto published = destinations_.find(key);
   const bool is_published = published != destinations_.end();
-  const bool may_open = is_at_rest(*vm) && vm->host == context_.config.address &&
-                        copy_rules(vm->destination_rules, destination.rules) &&
-                        copy_rules(policy.get_allowing_rules(), destination.allowing_rules);
+  const bool may_open = is_at_rest(*vm) && vm->host == context_.config.address;
   destination.is_open =
       may_open && ((is_published && published->second.is_open != 0) || is_drained(*vm));
   if (!may_open || destination.is_open != 0) {
@@ -264,18 +269,20 @@ void ReceivePublisher::collect_counters(VmKey key, ReceivePort& port) {
   std::ranges::transform(port.counts, counts.begin(),
                          [](uint64_t& count) { return std::atomic_ref(count).exchange(0); });
   const uint64_t frame_count = counts[kKernelReceivedVxlan] + counts[kKernelReceivedGeneve];
+  const uint64_t denied_count = counts[kKernelDeniedVxlan] + counts[kKernelDeniedGeneve];
   Counters& counters = context_.counters;
-  counters[kReceivedVxlan] += counts[kKernelReceivedVxlan];
-  counters[kReceivedGeneve] += counts[kKernelReceivedGeneve];
+  counters[kReceivedVxlan] += counts[kKernelReceivedVxlan] + counts[kKernelDeniedVxlan];
+  counters[kReceivedGeneve] += counts[kKernelReceivedGeneve] + counts[kKernelDeniedGeneve];
   counters[kDelivered] += frame_count;
   counters[kKernelDelivered] += frame_count;
+  counters[kDropPolicy] += denied_count;
   counters[kMssClamped] += counts[kKernelClampedCount];
   counters[kDropOverload] += counts[kKernelOverloadDrops];
   counters[kDropFenced] += counts[kKernelFencedDrops];
   if (const Vm* vm = tables_.find_vm(key); vm != nullptr && vm->port != nullptr) {
     vm->port->counters[kVmReceivedFrames] += frame_count;
     vm->port->counters[kVmReceivedBytes] += counts[kKernelReceivedBytes];
-    vm->port->counters[kVmReceivedDrops] += counts[kKernelOverloadDrops];
+    vm->port->counters[kVmReceivedDrops] += counts[kKernelOverloadDrops] + denied_count;
   }
 }
 

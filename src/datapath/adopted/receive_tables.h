@@ -13,7 +13,6 @@ namespace overlay::datapath {
 inline constexpr uint32_t kReceivePortCount = 2048;
 inline constexpr uint32_t kReceivePeerCount = 4096;
 inline constexpr uint32_t kFlowGroupCount = 16;
-inline constexpr uint32_t kRuleWordCount = 4;
 inline constexpr uint32_t kMaxOptionSize = wire::kMaxTunnelHeaderSize - 8;
 
 /// A period's number is kept modulo this in a packet.
@@ -52,6 +51,9 @@ enum ReceiveCounter : uint32_t {
   /// Segments, by format.
   kKernelReceivedVxlan,
   kKernelReceivedGeneve,
+  /// The same for those that the rules have denied, which the first two lack.
+  kKernelDeniedVxlan,
+  kKernelDeniedGeneve,
   kKernelReceivedBytes,
   kKernelClampedCount,
   kKernelOverloadDrops,
@@ -142,21 +144,21 @@ struct EndpointKey {
   auto operator<=>(const EndpointKey&) const = default;
 };
 
-using RuleBits = std::array<uint64_t, kRuleWordCount>;
-
-/// A settled VM on another host, by its primary address.
+/// A VM on another host, by its primary address. It stays while the VM moves, because the rules
+/// need its tags for the packets that have been admitted.
 struct ReceiveSource {
   /// Linux can reuse a removed element for another key while the classifier reads it.
   EndpointKey key;
-  /// Identifies the network and its rules. It must equal the destination's.
-  uint64_t policy_id;
-  /// Policy::match_source() of the VM's tags.
-  RuleBits rules;
+  /// Tells the tenants of a reused VNI apart. It must equal the destination's.
+  uint64_t network_id;
+  /// 0 unless the VM has settled.
   wire::Ipv4Address host;
   uint16_t peer_index;
   uint16_t option_size;
-  /// The Geneve option with those tags, padded with zeros.
+  /// The Geneve option with its tags, padded with zeros.
   std::array<uint64_t, kMaxOptionSize / 8> option;
+  uint32_t tag_count;
+  std::array<uint32_t, wire::kMaxTagCount> tags;
 
   bool operator==(const ReceiveSource&) const = default;
 };
@@ -164,12 +166,10 @@ struct ReceiveSource {
 /// A local VM on a bridge, by its primary address.
 struct ReceiveDestination {
   EndpointKey key;
-  uint64_t policy_id;
-  /// Policy::match_destination() of the VM's tags.
-  RuleBits rules;
-  RuleBits allowing_rules;
+  uint64_t network_id;
   uint32_t port_index;
-  uint16_t allows_by_default;
+  /// Its packets are punted unless the classifier has the rules of its network.
+  uint16_t has_rules;
   /// Otherwise every packet is a counted punt.
   uint16_t is_open;
 

@@ -1,0 +1,387 @@
+// policy/judge.h for the classifier. Each entry point takes a frame that starts with its Ethernet
+// header, and returns at once if its network has no rules.
+//
+// The larger values are in per-CPU memory, because a chain of calls has only 512 bytes of stack.
+#pragma once
+
+#include "bridge/classifier/common.h"
+#include "bridge/fast_path/policy_maps.h"
+#include "bridge/fast_path/receive_maps.h"
+#include "policy/judge.h"
+
+namespace overlay::bridge::bpf {
+
+/// The frame that this CPU judges or tracks.
+struct RuleScratch {
+  policy::Packet packet;
+  policy::Packet quoted_packet;
+  policy::EndpointRules peer;
+  policy::EndpointRules vm;
+  policy::ConnectionKey key;
+  wire::MacAddress peer_mac;
+  wire::MacAddress vm_mac;
+  uint32_t network_offset;
+  uint32_t rules_offset;
+  uint32_t table_block;
+};
+
+using ChunkMap =
+    Map<BPF_MAP_TYPE_ARRAY, uint32_t, PolicyBlock, 1, BPF_F_MMAPABLE | BPF_F_INNER_MAP>;
+
+// Clang describes a type to libbpf only if something needs it to be complete.
+static_assert(sizeof(ChunkMap) != 0);
+
+struct ChunkMaps {
+  int (*type)[BPF_MAP_TYPE_ARRAY_OF_MAPS];
+  int (*max_entries)[kMaxChunkCount];
+  int (*key_size)[sizeof(uint32_t)];
+  ChunkMap* values[0];
+};
+
+extern "C" {
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_ARRAY, uint32_t, PolicyDirectory, 1, BPF_F_MMAPABLE>
+    policy_map;
+[[gnu::section(".maps")]] ChunkMaps chunk_map;
+[[gnu::section(".maps")]] Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, RuleScratch, 1, 0> rule_work_map;
+}
+
+enum RuleVerdict : int {
+  kRulesDeny,
+  kRulesAllow,
+  /// The network has no rules, or overlayd has not published them.
+  kNoRules,
+};
+
+}  // namespace overlay::bridge::bpf
+
+extern "C" int overlay_skip_header(__sk_buff* skb, overlay::policy::Packet* packet,
+                                   overlay::policy::IpPayload* payload);
+
+#pragma clang attribute push([[gnu::always_inline]], apply_to = function)
+namespace overlay::bridge::bpf {
+
+struct SkbReader {
+  __sk_buff* skb;
+
+  uint32_t get_size() const { return skb->len; }
+  bool read_bytes(uint32_t offset, void* output, uint32_t size) const {
+    return load_bytes(skb, offset, output, size) == 0;
+  }
+  bool skip_header(policy::Packet& packet, policy::IpPayload& payload) const {
+    return overlay_skip_header(skb, &packet, &payload) != 0;
+  }
+};
+
+inline PolicyBlock* find_block(uint32_t id) {
+  const uint32_t chunk_index = id / kMaxChunkSize;
+  auto* chunk = call_helper<BPF_FUNC_map_lookup_elem, ChunkMap*>(&chunk_map, &chunk_index);
+  return chunk != nullptr ? find_value(*chunk, id % kMaxChunkSize) : nullptr;
+}
+
+template <typename Value>
+Value& get_block_value(PolicyBlock& block, uint32_t offset) {
+  return const_cast<Value&>(policy::RulesView{block.bytes, 0}.get_value<Value>(offset));
+}
+
+inline policy::Ticks get_ticks() {
+  return policy::to_ticks(call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>());
+}
+
+/// Returns the network's entry in the directory, or 0.
+inline uint64_t find_published_network(uint32_t vni) {
+  PolicyDirectory* directory = find_value(policy_map, 0);
+  for (uint32_t step = 0; directory != nullptr && step < PolicyDirectory::kProbeCount; ++step) {
+    if (const uint64_t entry = policy::load_word(directory->get_entry(vni, step));
+        entry == 0 || entry >> 40 == vni) {
+      return entry;
+    }
+  }
+  return 0;
+}
+
+inline const PublishedVm* find_published_vm(PolicyBlock& block, const PublishedNetwork& network,
+                                            MacAddress mac) {
+  for (uint32_t step = 0; step < PublishedNetwork::kProbeCount; ++step) {
+    if (const auto element = get_block_value<uint64_t>(block, network.get_index_offset(mac, step));
+        element >> 16 == mac && element != 0) {
+      return &get_block_value<PublishedVm>(
+          block, network.vms_offset + (element & 0xffff) * sizeof(PublishedVm));
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace overlay::bridge::bpf
+#pragma clang attribute pop
+
+// The verifier checks each of these global functions once. None gets a null pointer.
+extern "C" {
+
+using overlay::bridge::PolicyBlock;
+using overlay::bridge::bpf::RuleScratch;
+
+[[gnu::noinline]] int overlay_skip_header(__sk_buff* skb, overlay::policy::Packet* packet,
+                                          overlay::policy::IpPayload* payload) {
+  return packet != nullptr && payload != nullptr &&
+         skip_extension_header(overlay::bridge::bpf::SkbReader{skb}, *packet, *payload);
+}
+
+[[gnu::noinline]] int overlay_parse_link(__sk_buff* skb, overlay::policy::Packet* packet) {
+  const int32_t outer_tag = skb->vlan_present != 0 ? skb->vlan_tci & 0xffff : -1;
+  return packet != nullptr &&
+         parse_link_headers(overlay::bridge::bpf::SkbReader{skb}, outer_tag, *packet);
+}
+
+[[gnu::noinline]] int overlay_parse_ip(__sk_buff* skb, overlay::policy::Packet* packet,
+                                       uint32_t is_quoted) {
+  if (packet != nullptr) {
+    parse_ip_packet(overlay::bridge::bpf::SkbReader{skb}, is_quoted != 0, *packet);
+  }
+  return 0;
+}
+
+/// Returns the bits of a policy::Verdict.
+[[gnu::noinline]] uint32_t overlay_match_rules(PolicyBlock* block, uint32_t rules_offset,
+                                               const overlay::policy::EndpointRules* source,
+                                               const overlay::policy::EndpointRules* destination,
+                                               uint32_t service) {
+  return block != nullptr && source != nullptr && destination != nullptr
+             ? __builtin_bit_cast(uint32_t, match_rules({block->bytes, rules_offset}, *source,
+                                                        *destination, service))
+             : 0;
+}
+
+[[gnu::noinline]] int overlay_may_open(PolicyBlock* block, const RuleScratch* work,
+                                       uint32_t service) {
+  return block != nullptr && work != nullptr &&
+         may_open_connection({block->bytes, work->rules_offset}, work->vm, service);
+}
+
+[[gnu::noinline]] int overlay_add_tag(PolicyBlock* block, RuleScratch* work, uint32_t tag) {
+  if (block != nullptr && work != nullptr) {
+    add_tag_rules({block->bytes, work->rules_offset}, tag, work->peer);
+  }
+  return 0;
+}
+
+[[gnu::noinline]] uint32_t overlay_score_entry(uint64_t word, uint32_t priority, uint32_t now) {
+  return overlay::policy::score_replacement(word, priority, now);
+}
+
+[[gnu::noinline]] int overlay_insert_entry(PolicyBlock* block, const RuleScratch* work,
+                                           uint32_t phase, uint32_t now) {
+  using namespace overlay::policy;
+  if (block == nullptr || work == nullptr) {
+    return 0;
+  }
+  const auto score =
+      [](uint64_t word, uint32_t priority, Ticks time) __attribute__((always_inline)) {
+    return overlay_score_entry(word, priority, time);
+  };
+  return static_cast<int>(insert_entry(*reinterpret_cast<ConnectionTable*>(block), work->key,
+                                       static_cast<Phase>(phase), now, now, score));
+}
+
+/// For `work->key`. Returns a policy::Phase.
+[[gnu::noinline]] int overlay_update_connection(const RuleScratch* work, uint64_t transitions) {
+  using namespace overlay::policy;
+  using namespace overlay::bridge::bpf;
+  PolicyBlock* block = work != nullptr ? find_block(work->table_block) : nullptr;
+  if (block == nullptr) {
+    return static_cast<int>(Phase::kAbsent);
+  }
+  const Ticks now = get_ticks();
+  const auto insert = [&](Phase phase) __attribute__((always_inline)) {
+    return static_cast<InsertResult>(
+        overlay_insert_entry(block, work, static_cast<uint32_t>(phase), now));
+  };
+  return static_cast<int>(update_connection(*reinterpret_cast<ConnectionTable*>(block), work->key,
+                                            transitions, now, insert));
+}
+
+/// Fills the fields of `work` that follow from the directory's `entry` and from `work->vm_mac`.
+/// Returns 0 if that VM is not published.
+[[gnu::noinline]] int overlay_load_vm(PolicyBlock* block, RuleScratch* work, uint64_t entry) {
+  using namespace overlay::bridge;
+  using namespace overlay::bridge::bpf;
+  if (block == nullptr || work == nullptr) {
+    return 0;
+  }
+  work->network_offset = entry & 0xffffff;
+  const auto& network = get_block_value<PublishedNetwork>(*block, entry & 0xffffff);
+  const PublishedVm* vm = find_published_vm(*block, network, work->vm_mac);
+  if (vm == nullptr) {
+    return 0;
+  }
+  work->rules_offset = network.rules_offset;
+  work->vm = vm->rules;
+  work->table_block = vm->table_block;
+  return 1;
+}
+
+/// Sets `work->peer` for the VM with `work->peer_mac` on another host. Returns 0 if it is unknown.
+[[gnu::noinline]] int overlay_load_remote_peer(PolicyBlock* block, RuleScratch* work,
+                                               uint32_t vni) {
+  using namespace overlay;
+  using namespace overlay::bridge::bpf;
+  const datapath::ReceiveSource* source =
+      block != nullptr && work != nullptr ? find_value(source_map, {work->peer_mac, vni}) : nullptr;
+  if (source == nullptr) {
+    return 0;
+  }
+  work->peer = policy::RulesView{block->bytes, work->rules_offset}.get_header().untagged_rules;
+#pragma nounroll
+  for (uint32_t index = 0; index < wire::kMaxTagCount && index < source->tag_count; ++index) {
+    overlay_add_tag(block, work, source->tags[index]);
+  }
+  return load_once(source->key.mac) == work->peer_mac && load_once(source->key.vni) == vni;
+}
+
+/// Counts the frame for the rule of `rule_index`, and samples it if it is denied.
+[[gnu::noinline]] int overlay_record_verdict(__sk_buff* skb, PolicyBlock* block,
+                                             const RuleScratch* work, uint32_t rule_index,
+                                             uint32_t is_allowed) {
+  using namespace overlay::bridge;
+  using namespace overlay::bridge::bpf;
+  if (block == nullptr || work == nullptr) {
+    return 0;
+  }
+  uint32_t segment_count = 1;
+  if (const uint32_t gso_size = skb->gso_size; gso_size != 0) {
+    uint8_t data_offset = kUdpHeaderSize / 4 << 4;
+    if (work->packet.protocol == kProtocolTcp) {
+      load_bytes(skb, work->packet.transport_offset + 12, &data_offset, sizeof data_offset);
+    }
+    segment_count =
+        (skb->len - work->packet.transport_offset - (data_offset >> 4) * 4 + gso_size - 1) /
+        gso_size;
+  }
+  auto& network = get_block_value<PublishedNetwork>(*block, work->network_offset);
+  __sync_fetch_and_add(
+      &get_block_value<uint64_t>(*block, network.frame_counts_offset + rule_index * 8),
+      segment_count);
+  if (is_allowed == 0) {
+    record_drop(network.samples, SkbReader{skb}, work->packet, work->peer_mac, work->vm_mac,
+                rule_index);
+  }
+  return 0;
+}
+}
+
+#pragma clang attribute push([[gnu::always_inline]], apply_to = function)
+namespace overlay::bridge::bpf {
+
+/// The `Steps` of policy/judge.h.
+struct SkbSteps {
+  __sk_buff* skb;
+  PolicyBlock* block;
+  RuleScratch& work;
+
+  const policy::RulesHeader& get_header() const {
+    return policy::RulesView{block->bytes, work.rules_offset}.get_header();
+  }
+  void parse_packet() const {
+    if (overlay_parse_link(skb, &work.packet) != 0) {
+      overlay_parse_ip(skb, &work.packet, /*is_quoted=*/0);
+    }
+  }
+  const policy::Packet& parse_quoted_packet() const {
+    locate_quoted_packet(work.packet, work.quoted_packet);
+    overlay_parse_ip(skb, &work.quoted_packet, /*is_quoted=*/1);
+    return work.quoted_packet;
+  }
+  policy::Verdict match_rules(const policy::EndpointRules& source,
+                              const policy::EndpointRules& destination,
+                              policy::Service service) const {
+    const uint32_t bits =
+        overlay_match_rules(block, work.rules_offset, &source, &destination, service);
+    return {static_cast<uint16_t>(bits), policy::Reason::kByRule, bits >> 24 != 0};
+  }
+  bool may_open_connection(policy::Service service) const {
+    return overlay_may_open(block, &work, service) != 0;
+  }
+  policy::Phase update_connection(const policy::ConnectionKey& key,
+                                  policy::Transitions transitions) const {
+    work.key = key;
+    return static_cast<policy::Phase>(overlay_update_connection(&work, transitions));
+  }
+};
+
+}  // namespace overlay::bridge::bpf
+#pragma clang attribute pop
+
+extern "C" {
+
+/// For a frame from the VM with the primary address `peer_mac` to the local one with `vm_mac`.
+/// Returns a RuleVerdict, which is kRulesAllow in an audit.
+[[gnu::noinline]] int overlay_judge_frame(__sk_buff* skb, uint32_t vni, uint64_t peer_mac,
+                                          uint64_t vm_mac, uint32_t is_peer_local) {
+  using namespace overlay;
+  using namespace overlay::bridge::bpf;
+  const uint64_t entry = find_published_network(vni);
+  if (entry == 0) {
+    return kNoRules;
+  }
+  PolicyBlock* block = find_block(entry >> 24 & 0xffff);
+  RuleScratch* work = find_value(rule_work_map, 0);
+  if (block == nullptr || work == nullptr) {
+    return kRulesDeny;
+  }
+  work->peer_mac = work->vm_mac = peer_mac;
+  if (is_peer_local != 0) {
+    if (overlay_load_vm(block, work, entry) == 0) {
+      return kRulesDeny;
+    }
+    work->peer = work->vm;
+  }
+  work->vm_mac = vm_mac;
+  // The first lookup of a remote peer can meet the replacement of its element.
+  if (overlay_load_vm(block, work, entry) == 0 ||
+      (is_peer_local == 0 && overlay_load_remote_peer(block, work, vni) == 0 &&
+       overlay_load_remote_peer(block, work, vni) == 0)) {
+    return kRulesDeny;
+  }
+  SkbSteps steps = {skb, block, *work};
+  steps.parse_packet();
+  const policy::Verdict verdict =
+      judge_received_packet(steps, steps.get_header(), work->peer, work->vm, work->packet);
+  if (verdict.has_rule()) {
+    overlay_record_verdict(skb, block, work, verdict.rule_index, verdict.is_allowed);
+  }
+  return verdict.is_allowed || steps.get_header().is_audited != 0 ? kRulesAllow : kRulesDeny;
+}
+
+/// For a frame from the guest of `slot_index`, in a network with the directory's `entry`.
+[[gnu::noinline]] int overlay_track_frame(__sk_buff* skb, uint32_t slot_index, uint64_t entry) {
+  using namespace overlay::bridge::bpf;
+  PolicyBlock* block = find_block(entry >> 24 & 0xffff);
+  RuleScratch* work = find_value(rule_work_map, 0);
+  Slot* slot = find_value(slot_map, slot_index);
+  if (block == nullptr || work == nullptr || slot == nullptr) {
+    return 0;
+  }
+  work->vm_mac = slot->mac;
+  SkbSteps steps = {skb, block, *work};
+  if (overlay_load_vm(block, work, entry) != 0 && steps.get_header().is_stateful != 0) {
+    steps.parse_packet();
+    track_sent_packet(steps, work->packet);
+  }
+  return 0;
+}
+
+/// Returns the network's entry in the directory, or 0.
+[[gnu::noinline]] uint64_t overlay_find_rules(uint32_t vni) {
+  return overlay::bridge::bpf::find_published_network(vni);
+}
+
+/// Returns 0 if the rules deny a decapsulated frame that an uplink's hook has admitted.
+[[gnu::noinline]] int overlay_judge_admitted(__sk_buff* skb, uint32_t vni) {
+  using namespace overlay::bridge::bpf;
+  if (find_published_network(vni) == 0) {
+    return 1;
+  }
+  const Addresses addresses = load_addresses(skb);
+  return overlay_judge_frame(skb, vni, addresses.source, addresses.destination,
+                             /*is_peer_local=*/0) != kRulesDeny;
+}
+}

@@ -1,0 +1,178 @@
+#include "datapath/policy/rule_enforcer.h"
+
+#include "datapath/tables.h"
+#include "policy/frame_judge.h"
+
+namespace overlay::datapath {
+namespace {
+
+policy::Ticks get_ticks(const Context& context) {
+  return policy::to_ticks(context.now.time_since_epoch().count());
+}
+
+/// Keeps the count of each rule that `policy` has too.
+void replace_policy(EnforcedNetwork& network, const policy::Policy& policy) {
+  absl::flat_hash_map<uint32_t, uint64_t> counts_by_id;
+  for (size_t index = 0; index < network.frame_counts.size(); ++index) {
+    counts_by_id[network.policy.get_rule_ids()[index]] += network.frame_counts[index];
+  }
+  network.frame_counts.clear();
+  for (const uint32_t id : policy.get_rule_ids()) {
+    network.frame_counts.push_back(std::exchange(counts_by_id[id], 0));
+  }
+  network.samples = {};
+  network.policy = policy;
+}
+
+[[gnu::always_inline]] inline policy::Verdict judge_frame(const policy::Policy& policy,
+                                                          const policy::FrameSteps& steps,
+                                                          const Vm& source, const SenderTags& tags,
+                                                          wire::Bytes frame,
+                                                          const policy::Packet& packet) {
+  policy::Verdict verdict;
+  for (size_t index = 0;; ++index) {
+    policy::EndpointRules sender = policy.get_header().untagged_rules;
+    if (tags.option.empty()) {
+      for (const uint32_t tag : tags.possible_senders.empty() ? policy::Tags(source.tags)
+                                                              : tags.possible_senders[index]) {
+        add_tag_rules(steps.rules, tag, sender);
+      }
+    }
+    for (size_t offset = 0; offset + sizeof(uint32_t) <= tags.option.size();
+         offset += sizeof(uint32_t)) {
+      add_tag_rules(steps.rules, wire::load_big_endian<uint32_t>(&tags.option[offset]), sender);
+    }
+    verdict = steps.judge_frame(sender, frame, packet);
+    if (index + 1 >= tags.possible_senders.size() || !verdict.is_allowed) [[likely]] {
+      return verdict;
+    }
+  }
+}
+
+/// The `Steps` of policy::track_sent_packet(). It only starts to load each entry, so that the cache
+/// misses of a batch overlap.
+struct DeferredSteps : policy::FrameSteps {
+  struct Update {
+    policy::ConnectionKey key;
+    policy::Transitions transitions;
+  };
+
+  void update_connection(const policy::ConnectionKey& key, policy::Transitions transitions) {
+    __builtin_prefetch(&get_entry(*table, hash_key(key), 0));
+    *end++ = {key, transitions};
+  }
+
+  Update* end;
+};
+
+}  // namespace
+
+void RuleEnforcer::configure_port(LocalPort& port, const Vm& vm) {
+  const policy::Policy& policy = vm.network->policy;
+  if (!policy.has_rules()) {
+    clear_port(port);
+    return;
+  }
+  PortRules& rules = port.rules;
+  std::weak_ptr<EnforcedNetwork>& shared = networks_[vm.key.vni];
+  rules.network = shared.lock();
+  if (rules.network == nullptr) {
+    shared = rules.network = std::make_shared<EnforcedNetwork>();
+  }
+  if (rules.network->policy != policy) {
+    replace_policy(*rules.network, policy);
+  }
+  rules.endpoint = policy.match_tags(vm.tags);
+  rules.is_tracked = policy.is_stateful();
+  reload_table(port);
+}
+
+void RuleEnforcer::clear_port(LocalPort& port) {
+  if (std::exchange(port.rules, {}).network.use_count() == 1) {
+    networks_.erase(port.key.vni);
+  }
+}
+
+void RuleEnforcer::reload_table(LocalPort& port) {
+  PortRules& rules = port.rules;
+  rules.connections =
+      rules.network != nullptr && rules.network->policy.needs_connection_table() &&
+              !context_.config.is_starting
+          ? context_.config.shared_state->connection_tables.find_or_allocate(port.key)
+          : nullptr;
+  rules.is_tracked &= rules.connections != nullptr;
+}
+
+void RuleEnforcer::track_frames(const LocalPort& port, std::span<const ValidatedFrame> frames) {
+  const PortRules& rules = port.rules;
+  const policy::FrameSteps steps = {rules.network->policy.get_view(), rules.endpoint,
+                                    rules.connections.get(), get_ticks(context_)};
+  std::array<DeferredSteps::Update, kBatchSize> updates;
+  DeferredSteps deferred = {steps, updates.data()};
+  for (const ValidatedFrame& frame : frames) {
+    track_sent_packet(deferred, policy::parse_frame(frame.bytes));
+  }
+  for (const auto& [key, transitions] : std::span(updates.data(), deferred.end)) {
+    steps.update_connection(key, transitions);
+  }
+}
+
+bool RuleEnforcer::admit_frame(const Vm& source, const SenderTags& tags, const Vm& destination,
+                               wire::Bytes frame) {
+  LocalPort& port = *destination.port;
+  EnforcedNetwork& network = *port.rules.network;
+  const policy::RulesHeader& header = network.policy.get_header();
+  const policy::Packet packet =
+      header.inspects_packets != 0 ? policy::parse_frame(frame) : policy::Packet{};
+  const policy::Verdict verdict = judge_frame(network.policy,
+                                              {network.policy.get_view(), port.rules.endpoint,
+                                               port.rules.connections.get(), get_ticks(context_)},
+                                              source, tags, frame, packet);
+  network.frame_counts[verdict.rule_index] += verdict.has_rule() ? 1 : 0;
+  if (verdict.is_allowed) [[likely]] {
+    return true;
+  }
+  if (record_drop(network.samples, policy::FrameReader{frame}, policy::parse_frame(frame),
+                  source.key.mac, destination.key.mac, verdict.rule_index)) {
+    context_.config.shared_state->has_drop_samples = true;
+  }
+  if (header.is_audited != 0) {
+    return true;
+  }
+  ++context_.counters[kDropPolicy];
+  ++port.counters[kVmReceivedDrops];
+  return false;
+}
+
+bool RuleEnforcer::allows_late_frame(const Vm& source, const SenderTags& tags,
+                                     const Vm& destination, wire::Bytes frame) {
+  const policy::Policy& policy = destination.network->policy;
+  if (policy.allows_all() || policy.is_audited()) {
+    return true;
+  }
+  const policy::EndpointRules endpoint = policy.match_tags(destination.tags);
+  const auto table = context_.config.shared_state->connection_tables.find(destination.key);
+  return judge_frame(policy, {policy.get_view(), endpoint, table.get(), get_ticks(context_)},
+                     source, tags, frame, policy::parse_frame(frame))
+      .is_allowed;
+}
+
+void RuleEnforcer::add_rule_counts(policy::RuleCounts& counts) const {
+  for (const auto& [vni, shared] : networks_) {
+    const std::shared_ptr<const EnforcedNetwork> network = shared.lock();
+    for (size_t index = 0; index < network->frame_counts.size(); ++index) {
+      if (network->frame_counts[index] != 0) {
+        counts[{vni, network->policy.get_rule_ids()[index]}] += network->frame_counts[index];
+      }
+    }
+  }
+}
+
+void RuleEnforcer::take_drop_events(std::vector<policy::DropEvent>& events) {
+  for (const auto& [vni, shared] : networks_) {
+    const std::shared_ptr<EnforcedNetwork> network = shared.lock();
+    policy::take_drop_events(network->samples, vni, network->policy, events);
+  }
+}
+
+}  // namespace overlay::datapath

@@ -1,0 +1,10 @@
+add_library(overlay_test_flows STATIC flows.cc)
+
+overlay_add_test(connection_table_test
+  SOURCES connection_table_test.cc
+  LIBRARIES overlay_policy overlay_test_flows overlay_wire)
+
+overlay_add_test(rule_paths_test
+  SOURCES enforcers.cc property_test.cc stateful_test.cc
+  LIBRARIES overlay_bridge overlay_test_fleet overlay_test_flows)
+set_tests_properties(rule_paths_test PROPERTIES LABELS system)
