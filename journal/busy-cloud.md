@@ -9,7 +9,7 @@ A real cloud deletes, creates and migrates VMs throughout, and a real reboot rem
 |---|---|---|
 | Machine 0 draws the changes of each 250 ms, and sends them to the others in one barrier | Every machine draws the same changes, each with its own barriers | Which VMs are free depends on when earlier commands have ended, which only machine 0 knows. Four barriers for each of 20 changes a second on 100 machines are 16,000 messages a second |
 | A `sleep` process in the host's namespace holds the TAP descriptor, and the generator shares it | The generator opens the device | `overlayd` looks for a hypervisor only in its own namespace. With its own devices, a generator waited up to 7.8 s for the RTNL lock, and the run was void |
-| A reboot deletes the devices, programs and tables in the same namespace | A new namespace | The fabric and the generators hold descriptors of the uplink and of the guests' devices. Sysctls therefore outlast a reboot |
+| A reboot deletes the devices, programs and tables in the same namespace, and keeps the bridges | A new namespace, or new bridges | Deleting the bridges of two hosts held the RTNL lock for 22 s. The fabric and the generators hold descriptors of the uplink and of the guests' devices. Sysctls therefore outlast a reboot |
 | VMs move only between adopted hosts | Also from and to unmanaged ones | Those moves promise no order, so the checkers would have needed a new excuse |
 
 ## What the first runs found

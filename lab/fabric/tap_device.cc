@@ -13,6 +13,7 @@
 #include <sys/ioctl.h>
 
 #include <array>
+#include <fstream>
 #include <memory>
 
 #include "common/system_error.h"
@@ -155,9 +156,20 @@ bool TapDevice::write_frame(wire::Bytes frame) const {
 }
 
 uint64_t TapDevice::read_overflow_count() const {
+  // Netlink would wait for the RTNL lock, and delay the commands that start and end faults.
+  constexpr int kTransmitDropColumn = 12;
   const NamespaceScope scope(namespace_descriptor_.get());
-  return rtnl_link_get_stat(get_link(connect_netlink().get(), kInterfaceName).get(),
-                            RTNL_LINK_TX_DROPPED);
+  std::ifstream statistics("/proc/thread-self/net/dev");
+  for (std::string word; statistics >> word;) {
+    if (word == std::string(kInterfaceName) + ":") {
+      uint64_t count = 0;
+      for (int column = 1; column <= kTransmitDropColumn; ++column) {
+        statistics >> count;
+      }
+      return count;
+    }
+  }
+  throw std::runtime_error(fmt::format("/proc/net/dev lacks {}", kInterfaceName));
 }
 
 }  // namespace overlay::fabric

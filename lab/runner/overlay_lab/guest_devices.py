@@ -95,26 +95,28 @@ class GuestDevices:
                 await run_ip_commands(host_name, [f"link delete {interface}"])
 
     async def reset_kernel(self, host_name: str) -> None:
-        """Leaves the host as its cloud sets it up after a boot: with new bridges and VXLAN devices,
-        and without a process, program, filter or device of Overlay."""
+        """Leaves the host as its cloud sets it up after a boot: with new VXLAN devices, and
+        without a process, program, filter, forwarding entry or device of Overlay."""
         async with self._host_locks[host_name]:
-            ports = self._ports[host_name]
-            await kernel_state.kill_processes(host_name, self._hypervisors.list_process_ids())
-            await kernel_state.reset_network(host_name, list(ports))
-            self._bridges = {bridge for bridge in self._bridges if bridge[0] != host_name}
-            await run_ip_commands(host_name, [
-                command for interface, vm in ports.items()
-                for command in self._list_attach_commands(host_name, vm, interface)])
+            vnis = [vni for name, vni in self._bridges if name == host_name]
+            await kernel_state.reset_host(host_name, list(self._ports[host_name]),
+                                          [f"br{vni}" for vni in vnis],
+                                          self._hypervisors.list_process_ids())
+            await run_ip_commands(host_name,
+                                  [self._format_vxlan_command(host_name, vni) for vni in vnis])
 
     def _list_bridge_commands(self, host_name: str, vni: int) -> list[str]:
         if (host_name, vni) in self._bridges:
             return []
         self._bridges.add((host_name, vni))
+        return [f"link add br{vni} up type bridge stp_state 0 mcast_snooping 0",
+                self._format_vxlan_command(host_name, vni)]
+
+    def _format_vxlan_command(self, host_name: str, vni: int) -> str:
         address = self._inventory.hosts[host_name].address
         mtu = self._environment.underlay.mtu - VXLAN_OVERHEAD_BYTES
-        return [f"link add br{vni} up type bridge stp_state 0 mcast_snooping 0",
-                f"link add vxlan{vni} mtu {mtu} master br{vni} up type vxlan id {vni} "
-                f"dstport 4789 local {address} nolearning"]
+        return (f"link add vxlan{vni} mtu {mtu} master br{vni} up type vxlan id {vni} "
+                f"dstport 4789 local {address} nolearning")
 
     async def wait_until_forwarding(self, vms: list[Vm]) -> None:
         """A bridge port forwards up to a second after its guest has opened the TAP device."""

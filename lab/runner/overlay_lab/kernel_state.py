@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import json
 import os
 import signal
 import socket
@@ -15,19 +16,18 @@ DELETED_DEVICE_GROUP = 9
 UPLINK = "eth0"
 
 
-async def kill_processes(host_name: str, spared_ids: set[int]) -> None:
-    """Also ends those that the lab has not started itself, such as overlayd's device keeper.
-    /proc has only the lab's own PID namespace."""
+def _signal_processes(host_name: str, spared_ids: set[int], number: int) -> list[Path]:
+    """Includes those that the lab has not started itself, such as overlayd's device keeper. /proc
+    has only the lab's own PID namespace. Returns paths that exist while they run."""
     namespace = sandbox.get_namespace_path(host_name)
     links = []
     for link in Path("/proc").glob("[0-9]*/ns/net"):
         process_id = int(link.parts[2])
         with contextlib.suppress(OSError):
             if process_id not in spared_ids and link.samefile(namespace):
-                os.kill(process_id, signal.SIGKILL)
+                os.kill(process_id, number)
                 links.append(link)
-    while any(map(os.path.exists, links)):
-        await asyncio.sleep(0.01)
+    return links
 
 
 def _detach_programs(host_name: str, interfaces: list[str]) -> None:
@@ -43,17 +43,27 @@ def _detach_programs(host_name: str, interfaces: list[str]) -> None:
                         raise
 
 
-async def reset_network(host_name: str, guest_interfaces: list[str]) -> None:
+async def reset_host(host_name: str, guest_interfaces: list[str], bridges: list[str],
+                     spared_ids: set[int]) -> None:
     """Keeps the uplink and the guests' devices, whose descriptors the fabric and the generators
-    hold, but without their programs and qdiscs. The guests' devices are down afterwards."""
+    hold, but not their programs and qdiscs. It also keeps the bridges, but not their entries: the
+    deletion of each would hold the RTNL lock, which the machine's hosts share, for 100 ms."""
+    # An exiting process would delete its devices one by one, which takes seconds.
+    _signal_processes(host_name, spared_ids, signal.SIGSTOP)
     kept_interfaces = [UPLINK, *guest_interfaces]
     with sandbox.enter_namespace(host_name):
-        deleted_interfaces = {name for _, name in socket.if_nameindex()} - {"lo", *kept_interfaces}
+        deleted_interfaces = ({name for _, name in socket.if_nameindex()}
+                              - {"lo", *kept_interfaces, *bridges})
     await run_ip_commands(host_name, [
-        *(f"link set {name} down" for name in guest_interfaces),
         *(f"link set {name} group {DELETED_DEVICE_GROUP}" for name in deleted_interfaces),
         *([f"link delete group {DELETED_DEVICE_GROUP}"] if deleted_interfaces else [])])
+    links = _signal_processes(host_name, spared_ids, signal.SIGKILL)
+    while any(map(os.path.exists, links)):
+        await asyncio.sleep(0.01)
+    await run_ip_commands(host_name, [f"fdb flush dev {name} nopermanent" for name in bridges],
+                          "bridge")
     await asyncio.to_thread(_detach_programs, host_name, kept_interfaces)
-    await run_ip_commands(host_name, [f"qdisc {verb} dev {name} clsact" for name in kept_interfaces
-                                      for verb in ("replace", "delete")], "tc")
+    qdiscs = json.loads(await check_command(["tc", "-json", "qdisc"], host_name))
+    await run_ip_commands(host_name, [f"qdisc delete dev {qdisc['dev']} clsact"
+                                      for qdisc in qdiscs if qdisc["kind"] == "clsact"], "tc")
     await check_command(["nft", "flush ruleset"], host_name)
