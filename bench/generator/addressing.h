@@ -21,6 +21,10 @@ constexpr wire::MacAddress get_remote_mac(uint32_t peer_index) {
 }
 constexpr uint16_t get_mac_index(wire::MacAddress mac) { return mac & 0xFFFF; }
 
+/// The UDP ports of the services that a network's rules allow, one rule for each.
+inline constexpr uint32_t kServiceCount = 256;
+constexpr uint16_t get_service_port(uint32_t index) { return 1000 + 31 * index; }
+
 /// In a mixed fleet, the peers with an odd index accept Geneve.
 constexpr bool is_geneve_peer(uint32_t peer_index) { return peer_index % 2 == 1; }
 

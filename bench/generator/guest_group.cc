@@ -26,6 +26,9 @@ struct FrameHeader {
   uint16_t flow_index;
   uint32_t sequence;
   uint16_t frame_size;
+  /// See WorkloadOptions::has_replies.
+  bool has_service;
+  bool is_reply;
 };
 
 /// Every flow has its own address pair and source port.
@@ -33,10 +36,18 @@ struct FrameHeader {
   const uint16_t ip_size = header.frame_size - wire::kEthernetHeaderSize;
   output =
       wire::write_ethernet_header(output, header.destination, header.source, wire::kEtherTypeIpv4);
-  output = wire::write_ipv4_header(output, {.source = 0xAC100000U + header.flow_index % 251,
-                                            .destination = 0xAC110000U + header.flow_index,
-                                            .total_size = ip_size});
-  output = wire::write_udp_header(output, 10000 + header.flow_index % 50000, 9,
+  wire::Ipv4Address source = 0xAC100000U + header.flow_index % 251;
+  wire::Ipv4Address destination = 0xAC110000U + header.flow_index;
+  uint16_t source_port = 10000 + header.flow_index % 50000;
+  uint16_t destination_port =
+      header.has_service ? get_service_port(header.flow_index * 97 % kServiceCount) : 9;
+  if (header.is_reply) {
+    std::swap(source, destination);
+    std::swap(source_port, destination_port);
+  }
+  output = wire::write_ipv4_header(
+      output, {.source = source, .destination = destination, .total_size = ip_size});
+  output = wire::write_udp_header(output, source_port, destination_port,
                                   ip_size - wire::kIpv4HeaderSize - wire::kUdpHeaderSize);
   wire::store_big_endian(output, header.flow_index);
   wire::store_big_endian(output + 2, header.sequence);
@@ -51,6 +62,7 @@ size_t get_pattern_offset(uint32_t flow_index, uint32_t sequence) {
 GuestGroup::GuestGroup(std::vector<Guest> guests, const WorkloadOptions& options)
     : guests_(std::move(guests)),
       window_(options.window),
+      has_replies_(options.has_replies),
       flows_(options.flow_count),
       pattern_(kMaxFrameSize + kPatternOffsetCount) {
   std::mt19937_64 random(options.seed);
@@ -110,7 +122,7 @@ size_t GuestGroup::send_batch(size_t limit) {
     }
     const uint32_t sequence = flow.next_sent_sequence++;
     write_header(frame, {get_remote_mac(flow.peer_index), get_local_mac(guest.vm_index), flow_index,
-                         sequence, frame_size});
+                         sequence, frame_size, has_replies_, false});
     std::memcpy(frame + kHeaderSize, &pattern_[get_pattern_offset(flow_index, sequence)],
                 frame_size - kHeaderSize);
     if (interval_us_ != 0) {
@@ -168,9 +180,9 @@ bool GuestGroup::check_frame(size_t guest_index, wire::Bytes frame, uint32_t tim
   const uint32_t sequence = std::exchange(flow.next_received_sequence,
                                           load_big_endian<uint32_t>(&frame[kSequenceOffset]) + 1);
   std::array<uint8_t, kHeaderSize> expected;
-  write_header(expected.data(),
-               {get_local_mac(guests_[guest_index].vm_index), get_remote_mac(flow.peer_index),
-                flow_index, sequence, static_cast<uint16_t>(frame.size())});
+  write_header(expected.data(), {get_local_mac(guests_[guest_index].vm_index),
+                                 get_remote_mac(flow.peer_index), flow_index, sequence,
+                                 static_cast<uint16_t>(frame.size()), has_replies_, has_replies_});
   size_t time_size = 0;
   if (interval_us_ != 0) {
     const auto scheduled_us = load_big_endian<uint32_t>(&frame[kHeaderSize]);

@@ -22,6 +22,8 @@ struct WorkloadOptions {
   uint32_t window = 0;
   /// Each frame's size is drawn from this list.
   std::vector<uint16_t> frame_sizes;
+  /// The flows go to kServiceCount ports, and return with swapped IP addresses and ports.
+  bool has_replies = false;
 };
 
 /// The VMs of one thread. They send frames of Zipf-distributed flows and check every byte and the
@@ -72,6 +74,7 @@ class alignas(128) GuestGroup {
 
   std::vector<Guest> guests_;
   uint32_t window_;
+  bool has_replies_;
   uint32_t in_flight_count_ = 0;
   uint64_t offered_count_ = 0;
   /// Between two scheduled frames, or 0 before start_timing().

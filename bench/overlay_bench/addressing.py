@@ -10,6 +10,7 @@ PEER_PREFIX = "10.1.0.0/16"
 FIRST_VNI = 100
 TAGS = [7, 9]
 UNDERLAY_MTU = 1600
+SERVICE_PORTS = [1000 + 31 * index for index in range(256)]
 
 
 def get_peer_address(peer_index: int) -> str:

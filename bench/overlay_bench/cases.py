@@ -27,6 +27,11 @@ class Setup:
     has_wire_uplink: bool = False
     # Every network has that setting.
     has_loss_repair: bool = False
+    # The flows go to 256 ports, and each frame returns as a reply of its flow.
+    has_replies: bool = False
+    # Every network is stateful, with one rule for each of those ports. The kernel gets the same
+    # security group in iptables.
+    has_rules: bool = False
     worker_count: int = 1
     guest_thread_count: int = 2
     # See generator/cpu_placement.h.
@@ -109,6 +114,15 @@ def _list_adopted_variants(frames: Setup, wide_frames: Setup, tcp: Setup) -> lis
     return [_compare_with_kernel(name, setup) for name, setup in setups.items()]
 
 
+def _list_rule_cases(vhost: Setup, adopted: Setup) -> list[Case]:
+    vhost, adopted = (setup.replace(has_replies=True, has_rules=True) for setup in (vhost, adopted))
+    return [
+        Case("rules-vhost-64", "overlayd without rules", vhost, vhost.replace(has_rules=False)),
+        Case("rules-adopted-64", "overlayd without rules", adopted,
+             adopted.replace(has_rules=False)),
+        _compare_with_kernel("rules-adopted-64-iptables", adopted)]
+
+
 def list_cases(has_vpp: bool = False) -> list[Case]:
     small = Setup()
     mix = small.replace(frame_sizes=SIZE_MIX)
@@ -143,6 +157,7 @@ def list_cases(has_vpp: bool = False) -> list[Case]:
         _compare_with_kernel("adopted-tcp-8-streams", tcp.replace(vm_count=8)),
         _compare_with_kernel("adopted-ping", tcp.replace(workload="ping")),
         *_list_adopted_variants(adopted, adopted_wide, tcp),
+        *_list_rule_cases(small, adopted),
         _compare_with_kernel("vhost-tcp", vhost_tcp),
         _compare_with_kernel("vhost-tcp-af-xdp", vhost_tcp.replace(uplink="af-xdp")),
         _compare_with_copy_limit("roofline-64", small),

@@ -52,6 +52,7 @@ def _list_generator_arguments(trial: Trial, attachments: Attachments) -> list[st
             *(["--hugepages"] if settings.uses_hugepages else []),
             *(["--only-geneve-peers"] if setup.has_only_geneve_peers else []),
             *(["--loss-repair"] if setup.has_loss_repair else []),
+            *(["--replies"] if setup.has_replies else []),
             *(["--open-loop"] if settings.searches_loss_free_rate else []),
             *(str(word) for name, values in options.items() if values for word in (name, *values))]
 

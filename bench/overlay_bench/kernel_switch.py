@@ -25,15 +25,32 @@ COMMIT
 """
 
 
-async def configure_firewall(namespace: str, has_firewall: bool) -> None:
+def _format_security_groups(vm_count: int) -> str:
+    """Like those of OpenStack Neutron, they track each network in its own zone, and accept a known
+    connection before they look at any rule."""
+    vms = range(vm_count)
+    return "\n".join([
+        "*raw", *(f"-A PREROUTING -i bridge{vm} -j CT --zone {vm + 1}" for vm in vms), "COMMIT",
+        "*filter", ":FORWARD DROP", ":services -",
+        "-A FORWARD -m conntrack --ctstate ESTABLISHED,RELATED -j ACCEPT",
+        "-A FORWARD -m physdev --physdev-is-bridged -s 172.16.0.0/12 -j services",
+        *(f"-A services -p udp --dport {port} -j ACCEPT" for port in addressing.SERVICE_PORTS),
+        "COMMIT", ""])
+
+
+async def _load_bridge_rules(namespace: str, rules: str) -> None:
     with sandbox.enter_namespace(namespace):
         switches = list(Path("/proc/sys/net/bridge").glob("bridge-nf-call-*"))
         for switch in switches:
-            switch.write_text(str(int(has_firewall)))
-    if has_firewall:
+            switch.write_text("1" if rules else "0")
+    if rules:
         if not switches:
             raise LabError("a firewall on the bridges needs the module br_netfilter")
-        await check_command(["iptables-restore"], namespace, FIREWALL_RULES)
+        await check_command(["iptables-restore"], namespace, rules)
+
+
+async def configure_firewall(namespace: str, has_firewall: bool) -> None:
+    await _load_bridge_rules(namespace, FIREWALL_RULES if has_firewall else "")
 
 
 async def add_kernel_network(namespace: str, vm_index: int, local_address: str, local_mac: str,
@@ -69,4 +86,7 @@ async def add_kernel_networks(trial: Trial) -> list[str]:
 async def start_kernel_vxlan(trial: Trial) -> Attachments:
     uplink = await trial.create_tap_uplink()
     await trial.add_underlay_routes(UPLINK_INTERFACE)
-    return Attachments(await add_kernel_networks(trial), [uplink])
+    guests = await add_kernel_networks(trial)
+    if trial.setup.has_rules:
+        await _load_bridge_rules(trial.namespace, _format_security_groups(trial.setup.vm_count))
+    return Attachments(guests, [uplink])

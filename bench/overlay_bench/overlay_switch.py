@@ -106,6 +106,16 @@ def get_udp_uplink(setup: Setup) -> dict[str, Any]:
             "vxlan_receive_port": ADOPTED_RECEIVE_PORT if setup.port == "adopted" else None}
 
 
+def _get_rule_keys(setup: Setup) -> dict[str, Any]:
+    if not setup.has_rules:
+        return {}
+    source_tag, destination_tag = addressing.TAGS
+    return {"default": "deny", "stateful": True,
+            "rules": [{"source_tag": source_tag, "destination_tag": destination_tag,
+                       "protocol": "udp", "ports": [port], "action": "allow"}
+                      for port in addressing.SERVICE_PORTS]}
+
+
 def _format_inventory(trial: Trial) -> str:
     setup = trial.setup
     tables = [format_table({"name": "host", "address": addressing.HOST_ADDRESS,
@@ -115,7 +125,8 @@ def _format_inventory(trial: Trial) -> str:
     for vm in range(setup.vm_count):
         shared = {"network": f"n{vm}", "tags": addressing.TAGS}
         tables.append(format_table({"name": f"n{vm}", "vni": addressing.FIRST_VNI + vm,
-                                    "loss_repair": setup.has_loss_repair or None}, "[[network]]"))
+                                    "loss_repair": setup.has_loss_repair or None,
+                                    **_get_rule_keys(setup)}, "[[network]]"))
         tables.append(format_table(
             {"name": f"vm{vm}", "host": "host", "mac": addressing.get_local_mac(vm), **shared,
              **get_port_settings(setup, vm)}, "[[vm]]"))

@@ -23,6 +23,7 @@ def run_compare(*arguments):
     (["--case", "udp-1-peer"], "udp-1-peer", "kernel VXLAN"),
     (["--case", "tcp-stream"], "tcp-stream", "kernel VXLAN"),
     (["--case", "adopted-64"], "adopted-64", "kernel VXLAN"),
+    (["--case", "rules-adopted-64-iptables"], "rules-adopted-64-iptables", "kernel VXLAN"),
     (["--case", "adopted-ping"], "adopted-ping", "kernel VXLAN"),
     (["--case", "vhost-tcp"], "vhost-tcp", "kernel VXLAN")])
 def test_report_has_a_row_with_both_rates(tmp_path, selection, case, peer):
