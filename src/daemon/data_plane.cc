@@ -129,6 +129,9 @@ void DataPlane::attach_port(Worker& worker, datapath::VmKey vm) const {
 }
 
 void DataPlane::apply_changes(HostState::Changes changes, const TableSet& tables) {
+  if (changes.tables != nullptr) {
+    shared_state_->neighbors.follow_update(*changes.tables);
+  }
   // An update with fewer VMs takes about a millisecond.
   constexpr int kMinStagedVmCount = 1000;
   if (changes.tables != nullptr && changes.tables->vms_size() >= kMinStagedVmCount) {

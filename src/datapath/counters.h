@@ -38,6 +38,10 @@ namespace overlay::datapath {
   X(kDuplicates, "duplicates", "Numbered frames that arrived again, or after their timeout")      \
   X(kFallbacks, "fallbacks", "Times a format stopped answering while another one answered")       \
   X(kFences, "fences", "Silent paths that a peer fenced on request")                              \
+  X(kNeighborRequestsDirected, "neighbor_requests_directed",                                      \
+    "ARP requests and neighbor solicitations sent to one host instead of all")                    \
+  X(kNeighborRequestsUnanswered, "neighbor_requests_unanswered",                                  \
+    "The part of those that were flooded after a timeout")                                        \
   X(kDropMalformed, "drop_malformed", "Truncated, oversize or invalid frames and headers")        \
   X(kDropUnsupportedOption, "drop_unsupported_option", "Unknown critical or oversize options")    \
   X(kDropFormatMismatch, "drop_format_mismatch", "Frames in a format that is closed")             \

@@ -375,7 +375,8 @@ Time Engine::get_next_deadline() const {
   return std::min({timers.empty() ? kNever : timers.top().first, pipeline.ports.get_deadline(),
                    pipeline.moves.get_deadline(), pipeline.control.get_deadline(),
                    pipeline.gateway_sources.get_deadline(), pipeline.kernel_sender.get_deadline(),
-                   pipeline.kernel_receiver.get_deadline(), implementation_->expiry_at,
+                   pipeline.kernel_receiver.get_deadline(),
+                   pipeline.neighbor_requests.get_deadline(), implementation_->expiry_at,
                    implementation_->assignment_check_at});
 }
 
@@ -402,6 +403,9 @@ void Engine::run_timers() {
   pipeline.ports.send_waiting_frames();
   if (now >= pipeline.gateway_sources.get_deadline()) {
     pipeline.gateway_sources.run_timers();
+  }
+  if (now >= pipeline.neighbor_requests.get_deadline()) {
+    pipeline.flood_unanswered_requests();
   }
   if (now >= pipeline.moves.get_deadline()) {
     pipeline.finish_broadcasts();

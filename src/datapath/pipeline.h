@@ -12,6 +12,7 @@
 #include "datapath/adopted/kernel_sender.h"
 #include "datapath/control_handler.h"
 #include "datapath/membership/gateway_sources.h"
+#include "datapath/neighbors/neighbor_requests.h"
 
 namespace overlay::datapath {
 
@@ -25,13 +26,15 @@ struct SourceTags {
   bool is_relayed = false;
 };
 
-class Pipeline final : private MoveForwarder {
+class Pipeline final : private MoveForwarder, private NeighborRequests::Forwarder {
  public:
   Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer);
 
   size_t poll_port(LocalPort& port);
   /// Sends the rest of every PartialBroadcast. Call it before tables, ports or moves change.
   void finish_broadcasts();
+  /// Call at the deadline of `neighbor_requests`.
+  void flood_unanswered_requests();
   size_t poll_uplink();
   bool read_uplink_backlog(std::optional<uint64_t>& token) override;
   /// Takes at most kBatchSize packets.
@@ -59,6 +62,8 @@ class Pipeline final : private MoveForwarder {
   ControlHandler control;
   GatewaySources gateway_sources;
   KernelReceiver kernel_receiver;
+  NeighborRequests neighbor_requests{context.config.shared_state->neighbors, tables, *this,
+                                     context.counters};
 
  private:
   /// Notices the end of a stall.
@@ -85,6 +90,9 @@ class Pipeline final : private MoveForwarder {
 
   void forward_held_frame(HeldFrame& frame) override;
   bool read_port_empty(LocalPort& port) override;
+  void send_to_host(Vm& source, Peer& peer, const ValidatedFrame& frame) override;
+  void send_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame) override;
+  void watch_answers(VmKey requester, protocol::Time end_time) override;
   void on_location_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply) override {
     gateway_sources.on_location_reply(sender, reply);
   }

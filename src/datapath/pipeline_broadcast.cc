@@ -12,6 +12,10 @@ void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
     if (network.local_vms.size() > 1) {
       deliver_broadcast(context.config.address, source, {}, ports.copy_frame(frame));
     }
+    if (wire::may_be_neighbor_message(frame.bytes) &&
+        neighbor_requests.direct_request(source, ports.copy_frame(frame), context.now)) {
+      return;
+    }
     if (may_split_broadcast_ && network.peers.size() > kBroadcastStepSize) {
       PartialBroadcast& partial = source.port->broadcast;
       partial.frame.resize(frame.bytes.size());
@@ -58,6 +62,9 @@ void Pipeline::finish_broadcasts() {
 
 void Pipeline::deliver_broadcast(wire::Ipv4Address sender, const Vm& source, const SourceTags& tags,
                                  wire::Bytes frame) {
+  if (sender != context.config.address && wire::may_be_neighbor_message(frame)) {
+    neighbor_requests.on_frame_delivered(source, nullptr, frame);
+  }
   tables.update_members(*source.network);
   const FanOutMeter meter(context, ports, source.network->local_vms);
   const bool has_rules = source.network->policy.has_rules();

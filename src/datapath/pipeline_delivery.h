@@ -69,6 +69,9 @@ inline void Pipeline::check_stalled_uplink() {
                                                      const Vm& destination, wire::Bytes frame) {
   if (destination.port->rules.network == nullptr ||
       ports.get_enforcer().admit_frame(source, tags.sender, destination, frame)) [[likely]] {
+    if (wire::may_be_neighbor_message(frame)) [[unlikely]] {
+      neighbor_requests.on_frame_delivered(source, &destination, frame);
+    }
     deliver_allowed_frame(source, tags, destination, frame);
   }
 }

@@ -2,6 +2,7 @@
 
 #include "datapath/membership/address_owners.h"
 #include "datapath/migration/shared_move_state.h"
+#include "datapath/neighbors/neighbor_table.h"
 #include "datapath/policy/connection_tables.h"
 #include "datapath/receive_queue.h"
 
@@ -21,6 +22,7 @@ struct SharedState {
   ConnectionTables connection_tables;
   /// RuleEnforcer::take_drop_events() has something for some worker.
   std::atomic<bool> has_drop_samples = false;
+  NeighborTable neighbors;
   /// The host's devices still have the programs of release 0.4.0.
   std::atomic<bool> has_outdated_classifier = false;
   /// By worker: it has read every packet that arrived before this time. It advances in take-overs.

@@ -12,3 +12,4 @@ add_lab_tests(adopt test_migration.py test_migration_delivers_the_frames_of_shar
 include(../harness/fleet_tests.cmake)
 add_fleet_tests(adopt test_path_survey.py)
 add_fleet_tests(adopt test_sampled_rollback.py test_untested_pair_without_vxlan_is_not_cut_off)
+add_fleet_tests(adopt test_neighbor_requests.py)

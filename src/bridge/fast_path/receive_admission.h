@@ -72,6 +72,16 @@ inline bool is_ordinary_packet(const __sk_buff* skb, const TunnelPacket& packet,
          (skb->gso_size == 0 || is_merged_inside_tunnel(skb, frame_offset));
 }
 
+inline bool is_neighbor_answer(const __sk_buff* skb, const TunnelPacket& packet,
+                               const InnerFrame& frame, bool is_parsed) {
+  constexpr uint8_t kAdvertisement = 136;
+  uint8_t type = 0;
+  if (is_parsed && frame.protocol == kProtocolIcmpv6) {
+    load_bytes(skb, packet.get_frame_offset() + frame.header_size, &type, sizeof type);
+  }
+  return frame.ether_type == kEtherTypeArp || type == kAdvertisement;
+}
+
 /// Also creates the path's PathDeliveries.
 inline bool is_path_open(datapath::ReceiveTables& tables, datapath::ReceivePeer& peer,
                          const Admission& admission, uint64_t now_ns) {
@@ -210,6 +220,8 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
       load_once(destination->key.mac) == destination_key.mac &&
       load_once(destination->key.vni) == destination_key.vni &&
       is_ordinary_packet(skb, packet, frame, is_parsed) &&
+      (now_ns >= load_once(port.neighbor_punt_end_ns) ||
+       !is_neighbor_answer(skb, packet, frame, is_parsed)) &&
       is_path_open(*tables, peer, admission, now_ns);
   const uint32_t slot_index = is_admissible ? find_open_slot(port, destination_key) : 0;
   if (slot_index != 0 && has_outstanding_punts(group) &&

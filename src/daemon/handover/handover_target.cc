@@ -110,6 +110,7 @@ void load_tables(DataPlane& data_plane, const schema::TableUpdate& tables) {
     results.push_back(std::async(results.empty() ? std::launch::deferred : std::launch::async,
                                  [&] { worker->get_engine().apply_tables(tables); }));
   }
+  data_plane.get_shared_state().neighbors.follow_update(tables);
   for (std::future<void>& result : results) {
     result.get();
   }

@@ -72,6 +72,12 @@ void KernelReceiver::follow_vm(VmKey key) {
   }
 }
 
+void KernelReceiver::punt_neighbor_messages(VmKey destination, protocol::Time end_time) {
+  if (ReceivePort* port = maps_ ? maps_->find_port(destination) : nullptr) {
+    std::atomic_ref(port->neighbor_punt_end_ns).store(end_time.time_since_epoch().count());
+  }
+}
+
 void KernelReceiver::follow_assignment() {
   if (publisher_) {
     publisher_->follow_assignment();

@@ -37,6 +37,8 @@ class KernelReceiver final : private ReceiveOffload {
   void follow_update(const schema::TableUpdate& update);
   void follow_vm(VmKey key);
   void follow_assignment();
+  /// See ReceivePort::neighbor_punt_end_ns.
+  void punt_neighbor_messages(VmKey destination, protocol::Time end_time);
 
   /// These two enclose the handling and the flush of the packets from the uplink.
   void begin_batch(std::span<const InboundPacket> packets) {

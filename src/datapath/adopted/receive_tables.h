@@ -70,6 +70,9 @@ struct alignas(64) ReceivePort {
   uint16_t max_frame_size;
   /// The classifier's cache of the guest port's slot.
   uint16_t slot;
+  /// CLOCK_MONOTONIC. Until then, ARP and neighbor advertisements are punted, because overlayd
+  /// awaits the answer to the guest's request.
+  uint64_t neighbor_punt_end_ns;
   /// The engine takes them by exchange.
   std::array<uint64_t, kReceiveCounterCount> counts;
   std::array<FlowGroup, kFlowGroupCount> groups;
