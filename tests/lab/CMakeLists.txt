@@ -31,7 +31,7 @@ foreach(name host-faults downgrade underlay-faults mtu forgery random-faults siz
     move-outages upgrade-faults delay-jumps long-delay restart-races random-tenants random-builds
     switch-overflows-hold lossy-switch-overflows-hold lossy-switch-without-repair
     random-adoption mixed-faults receiver-restarts crash-after-move stale-after-move
-    move-beside-host-without-agent adopted-cloud
+    move-beside-host-without-agent adopted-cloud adopted-reboots
     move-controller-outage move-paused-peer move-dead-bystander move-dead-old-host move-dead-path
     slow-controller-link hand-back-after-reboot hand-back-cut-peer adopt-paused-receiver endurance)
   add_scenario_test(${name} EXTENDED)
