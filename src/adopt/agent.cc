@@ -11,6 +11,7 @@
 
 #include "adopt/adoption.h"
 #include "adopt/refusal_error.h"
+#include "bridge/port_vlans.h"
 #include "common/system_error.h"
 #include "wire/format.h"
 
@@ -50,9 +51,7 @@ void check_close_status(const grpc::Status& status) {
 std::set<uint32_t> list_device_vnis() {
   std::set<uint32_t> vnis;
   for (const Link& link : Netlink().list_links()) {
-    if (link.vxlan) {
-      vnis.insert(link.vxlan->vni);
-    }
+    std::ranges::copy(bridge::list_tunnel_vnis(link), std::inserter(vnis, vnis.end()));
   }
   return vnis;
 }

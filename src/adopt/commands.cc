@@ -32,8 +32,7 @@ void print_output(std::string_view text) {
 ImportOptions parse_import_options(const Arguments& arguments) {
   ImportOptions options{.host_name = arguments.host_name,
                         .address = common::parse_ipv4(arguments.address),
-                        .libvirt_directory = arguments.ports.libvirt_directory,
-                        .proxmox_directory = arguments.ports.proxmox_directory};
+                        .hypervisors = arguments.ports.hypervisors};
   if (!arguments.address.empty() && !options.address) {
     throw common::InputError(fmt::format("--address {}: not an IPv4 address", arguments.address));
   }

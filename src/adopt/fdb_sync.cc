@@ -113,7 +113,8 @@ class NetworkPlanner {
 
   FdbChange make_change(Action action, const FdbEntry& entry) const {
     const Link* port = bridge::find_link(network_.guest_ports, entry.ifindex);
-    return {action, entry, port != nullptr ? port->name : network_.vxlan_device.name};
+    return {action, network_.restrict_entry(entry),
+            port != nullptr ? port->name : network_.vxlan_device.name};
   }
   void add_entry(const FdbEntry& entry) {
     plan_.changes.push_back(make_change(Action::kAdd, entry));
@@ -424,7 +425,8 @@ void set_host_macs(Netlink& netlink, const HostView& view, std::span<const Vxlan
   }
   const uint64_t mac = get_host_mac(view.address);
   for (const VxlanNetwork& network : networks) {
-    if (!view.networks_by_vni.contains(network.vni) || !network.bridge.address_texts.empty()) {
+    if (!view.networks_by_vni.contains(network.vni) || !network.bridge.address_texts.empty() ||
+        network.vlan != 0) {
       continue;
     }
     for (const Link* link : {&network.bridge, &network.vxlan_device}) {
@@ -442,12 +444,15 @@ std::string format_fdb_change(const FdbChange& change) {
   const char* tunnel_state = entry.kind == FdbEntry::Kind::kLearned && entry.is_movable
                                  ? "self dynamic extern_learn dst "
                                  : "self permanent dst ";
-  return fmt::format("fdb {} {} dev {} {}",
+  return fmt::format("fdb {} {} dev {} {}{}",
                      change.action == FdbChange::Action::kAdd ? addition_verb : "del",
                      common::format_mac(entry.mac), change.device_name,
                      entry.remote_address ? tunnel_state + format_destination(entry)
                      : entry.is_movable   ? "master static"
-                                          : "master static sticky");
+                                          : "master static sticky",
+                     entry.source_vni != 0 ? fmt::format(" src_vni {}", entry.source_vni)
+                     : entry.vlan != 0     ? fmt::format(" vlan {}", entry.vlan)
+                                           : "");
 }
 
 }  // namespace overlay::adopt

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "adopt/host_view.h"
+#include "adopt/incus_instances.h"
 #include "adopt/port_discovery.h"
 #include "adopt/proxmox_guests.h"
 #include "adopt/underlay_check.h"
@@ -183,8 +184,9 @@ void import_host(const ImportOptions& options, std::span<const Link> links,
     import_vxlan_port(inventory, host);
   }
   const HostView view = build_host_view(inventory, options.host_name);
-  HostEvidence evidence = {links, read_domain_interfaces(options.libvirt_directory)};
-  ProxmoxGuests(options.proxmox_directory).add_interfaces(links, evidence.domains);
+  HostEvidence evidence = {links, read_domain_interfaces(options.hypervisors.libvirt)};
+  ProxmoxGuests(options.hypervisors.proxmox).add_interfaces(links, evidence.domains);
+  add_incus_interfaces(options.hypervisors.incus, evidence.domains);
   for (const VxlanNetwork& network : networks) {
     import_network(options, network, view.get_network(network.vni), evidence, inventory);
   }

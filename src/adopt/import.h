@@ -8,6 +8,7 @@
 #include <string>
 
 #include "adopt/bridge_types.h"
+#include "adopt/hypervisor_directories.h"
 #include "schema/inventory.pb.h"
 
 namespace overlay::adopt {
@@ -16,8 +17,7 @@ struct ImportOptions {
   std::string host_name;
   std::optional<uint32_t> address;
   std::map<std::string, uint64_t> mac_by_interface;
-  std::filesystem::path libvirt_directory;
-  std::filesystem::path proxmox_directory;
+  HypervisorDirectories hypervisors;
 };
 
 /// The entry of this machine as an unmanaged host. Throws common::InputError without an address.

@@ -13,8 +13,6 @@
 
 namespace overlay::adopt {
 
-inline constexpr const char* kDefaultLibvirtDirectory = "/run/libvirt/qemu";
-
 enum class MigrationRole : uint8_t { kNone, kSource, kDestination };
 
 struct DomainInterface {

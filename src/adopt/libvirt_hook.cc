@@ -42,7 +42,12 @@ nlohmann::json describe_expected_port(pugi::xml_node interface, const DaemonPath
   }
   for (const VxlanNetwork& network : networks) {
     if (network.bridge.name == source.attribute("bridge").value() && is_adopted(paths)) {
-      return {{"type", "adopted"}, {"mac", common::format_mac(*mac)}, {"vni", network.vni}};
+      nlohmann::json port = {{"type", "adopted"}, {"mac", common::format_mac(*mac)}};
+      // The name of a bridge with several VLANs does not tell the network.
+      if (network.vlan == 0) {
+        port["vni"] = network.vni;
+      }
+      return port;
     }
   }
   return nullptr;
@@ -96,7 +101,7 @@ void wait_until_ready(std::chrono::duration<double> timeout, const auto& find_ob
 void wait_for_armed_moves(const std::string& domain_xml, const PortWatchOptions& options,
                           std::chrono::duration<double> timeout) {
   const std::string name = parse_domain(domain_xml).child("domain").child_value("name");
-  if (std::ranges::none_of(read_domain_interfaces(options.libvirt_directory),
+  if (std::ranges::none_of(read_domain_interfaces(options.hypervisors.libvirt),
                            [&](const auto& entry) {
                              return entry.second.domain_name == name &&
                                     entry.second.migration_role == MigrationRole::kDestination;

@@ -87,12 +87,16 @@ class CommandLine {
 
   void add_hypervisor_options(CLI::App& command) {
     command
-        .add_option("--libvirt-directory", arguments_.ports.libvirt_directory,
+        .add_option("--libvirt-directory", arguments_.ports.hypervisors.libvirt,
                     "Where libvirt keeps the status of its running domains")
         ->capture_default_str();
     command
-        .add_option("--proxmox-directory", arguments_.ports.proxmox_directory,
+        .add_option("--proxmox-directory", arguments_.ports.hypervisors.proxmox,
                     "Where Proxmox VE keeps the configuration of its guests")
+        ->capture_default_str();
+    command
+        .add_option("--incus-directory", arguments_.ports.hypervisors.incus,
+                    "Where Incus keeps its instances")
         ->capture_default_str();
   }
 

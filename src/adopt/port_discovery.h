@@ -19,7 +19,7 @@ struct DiscoveredPort {
   /// The guest has sent from `mac`.
   bool is_confirmed = false;
   uint32_t guest_mtu = 0;
-  /// Null if neither libvirt nor Proxmox has the port.
+  /// Null unless a hypervisor describes the port's guest.
   const DomainInterface* domain = nullptr;
   /// Why the guest's address is ambiguous.
   std::string problem;

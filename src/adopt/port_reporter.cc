@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "adopt/incus_instances.h"
 #include "adopt/preconditions.h"
 #include "adopt/vxlan_port.h"
 #include "bridge/port_marks.h"
@@ -159,12 +160,13 @@ PortReporter::Ports PortReporter::read_ports(const daemon::TableSet& tables,
   const uint32_t host_address = host.address();
   // libvirt removes a status file after the domain's devices. In the other order, the source of a
   // finished migration could appear to be running again.
-  HostEvidence evidence = {.domains = read_domain_interfaces(libvirt_directory_),
+  HostEvidence evidence = {.domains = read_domain_interfaces(directories_.libvirt),
                            .confirmed_macs = confirmed_macs_};
   Netlink netlink;
   const std::vector<Link> links = netlink.list_links();
   evidence.links = links;
   proxmox_.add_interfaces(links, evidence.domains);
+  add_incus_interfaces(directories_.incus, evidence.domains);
   LocalVms known_vms = list_local_vms(tables, host_address);
   wire::set_vxlan_port(select_port_of_vms(host, known_vms, links));
   std::vector<VxlanNetwork> networks = read_usable_networks(netlink, links);

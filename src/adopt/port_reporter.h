@@ -1,6 +1,7 @@
 // Compares a host's ports with its tables, whether the kernel or overlayd has its traffic.
 #pragma once
 
+#include "adopt/hypervisor_directories.h"
 #include "adopt/port_discovery.h"
 #include "adopt/proxmox_guests.h"
 #include "bridge/steering.h"
@@ -11,8 +12,8 @@ namespace overlay::adopt {
 
 class PortReporter {
  public:
-  PortReporter(std::filesystem::path libvirt_directory, ProxmoxGuests& proxmox)
-      : libvirt_directory_(std::move(libvirt_directory)), proxmox_(proxmox) {}
+  PortReporter(HypervisorDirectories directories, ProxmoxGuests& proxmox)
+      : directories_(std::move(directories)), proxmox_(proxmox) {}
 
   /// Reads the host's ports, and returns those that the inventory does not reflect.
   schema::PortReport make_report(const daemon::TableSet& tables, const schema::Host& host);
@@ -45,7 +46,7 @@ class PortReporter {
   void add_port(const VmKey& key, const DiscoveredPort& found, const schema::Vm* vm,
                 uint32_t host_address, Ports& ports);
 
-  const std::filesystem::path libvirt_directory_;
+  const HypervisorDirectories directories_;
   ProxmoxGuests& proxmox_;
   /// See HostEvidence.
   std::map<int, uint64_t> confirmed_macs_;

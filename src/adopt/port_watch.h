@@ -10,8 +10,7 @@
 namespace overlay::adopt {
 
 struct PortWatchOptions {
-  std::filesystem::path libvirt_directory = kDefaultLibvirtDirectory;
-  std::filesystem::path proxmox_directory = kDefaultProxmoxDirectory;
+  HypervisorDirectories hypervisors;
   std::filesystem::path agent_directory = kDefaultAgentDirectory;
 };
 
@@ -44,9 +43,9 @@ class PortWatch {
 
   const std::string host_name_;
   const PortWatchOptions options_;
-  DomainMonitor domain_monitor_{options_.libvirt_directory};
-  ProxmoxGuests proxmox_{options_.proxmox_directory};
-  PortReporter reporter_{options_.libvirt_directory, proxmox_};
+  DomainMonitor domain_monitor_{options_.hypervisors.libvirt};
+  ProxmoxGuests proxmox_{options_.hypervisors.proxmox};
+  PortReporter reporter_{options_.hypervisors, proxmox_};
   /// Empty until the first tables.
   schema::Host host_;
   bool is_scan_due_ = false;

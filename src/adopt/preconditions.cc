@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "adopt/fdb_sync.h"
 #include "adopt/refusal_error.h"
@@ -80,16 +81,21 @@ class NetworkCheck {
     }
   }
 
-  /// A bridge may filter VLANs if all its ports are in the default one, as under Incus.
-  void check_vlans(const std::map<int, uint16_t>& access_ports) {
+  /// With one VNI, a bridge may filter VLANs if all its ports are in the default one, as under
+  /// Incus.
+  void check_vlans(const std::map<int, bridge::PortVlans>& vlans_by_port) {
     const Link& bridge = network_.bridge;
+    if (network_.vlan != 0) {
+      return check_shared_bridge();
+    }
     if (bridge.settings.get_integer(IFLA_BR_VLAN_FILTERING) == 0) {
       return;
     }
     const auto port = std::ranges::find_if(context_.links, [&](const Link& link) {
-      const auto found = access_ports.find(link.ifindex);
+      const auto found = vlans_by_port.find(link.ifindex);
       return link.master_ifindex == bridge.ifindex &&
-             (found == access_ports.end() || found->second != bridge::get_default_vlan(bridge));
+             (found == vlans_by_port.end() || found->second.access_vlan == 0 ||
+              found->second != bridge::PortVlans{bridge::get_default_vlan(bridge)});
     });
     if (port != context_.links.end()) {
       add_problem(
@@ -236,6 +242,32 @@ class NetworkCheck {
   }
 
  private:
+  void check_shared_bridge() {
+    const Link& bridge = network_.bridge;
+    for (const auto& [name, type] : {std::pair("iptables", IFLA_BR_NF_CALL_IPTABLES),
+                                     {"ip6tables", IFLA_BR_NF_CALL_IP6TABLES}}) {
+      int is_enabled = 0;
+      std::ifstream(fmt::format("/proc/sys/net/bridge/bridge-nf-call-{}", name)) >> is_enabled;
+      if (is_enabled != 0 || bridge.settings.get_integer(type) != 0) {
+        add_problem(
+            "br_netfilter passes the frames of bridge {0} to {1}, so connection tracking can give "
+            "one VLAN another's fragments; turn off net.bridge.bridge-nf-call-{1}",
+            bridge.name, name);
+      }
+    }
+    for (const Link& link : context_.links) {
+      if (link.parent_ifindex == bridge.ifindex && link.master_ifindex != 0) {
+        add_problem(
+            "device {} above bridge {} has a master, as for routing, and would get no frames",
+            link.name, bridge.name);
+      }
+    }
+    if (network_.vxlan_device.settings.get_integer(IFLA_VXLAN_PROXY) != 0) {
+      add_problem("VXLAN device {} has both external and proxy: its ARP replies would be dropped",
+                  network_.vxlan_device.name);
+    }
+  }
+
   template <typename... Arguments>
   void add_problem(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     problems_.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
@@ -284,8 +316,10 @@ std::vector<std::string> list_vm_port_problems(const HostView& view, std::span<c
   const std::vector<VxlanNetwork> networks = bridge::find_vxlan_networks(links, {});
   std::vector<Link> tunnels;
   std::ranges::copy_if(links, std::back_inserter(tunnels), [&](const Link& link) {
-    return link.vxlan && std::ranges::count(networks, link.vxlan->vni, &VxlanNetwork::vni) == 0 &&
-           std::ranges::any_of(view.get_network(link.vxlan->vni).local_vms, &LocalVm::is_adopted);
+    return std::ranges::any_of(bridge::list_tunnel_vnis(link), [&](uint32_t vni) {
+      return std::ranges::count(networks, vni, &VxlanNetwork::vni) == 0 &&
+             std::ranges::any_of(view.get_network(vni).local_vms, &LocalVm::is_adopted);
+    });
   });
   return list_other_port_problems(tunnels);
 }
@@ -295,19 +329,26 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
   // A device on another UDP port is left alone unless it carries one of the inventory's networks.
   std::vector<Link> inventory_tunnels;
   std::ranges::copy_if(context.links, std::back_inserter(inventory_tunnels), [&](const Link& link) {
-    return link.vxlan && context.view.networks_by_vni.contains(link.vxlan->vni);
+    return std::ranges::any_of(bridge::list_tunnel_vnis(link), [&](uint32_t vni) {
+      return context.view.networks_by_vni.contains(vni);
+    });
   });
   std::vector<std::string> problems =
       list_other_port_problems(networks.empty() ? context.links : inventory_tunnels);
-  const std::map<int, uint16_t> access_ports = bridge::list_access_ports();
+  std::ranges::move(bridge::list_unmapped_port_problems(context.links),
+                    std::back_inserter(problems));
+  const std::map<int, bridge::PortVlans> vlans_by_port = bridge::list_port_vlans();
+  std::set<int> checked_bridges;
   const uint8_t host_dscp = bridge::select_outer_settings(networks).dscp;
   const std::vector<FdbEntry> secondary_addresses = context.netlink.list_secondary_addresses();
   for (const VxlanNetwork& network : networks) {
     NetworkCheck check(context, network, problems);
-    check.check_bridge();
-    check.check_vlans(access_ports);
-    check.check_upper_devices(secondary_addresses);
-    check.check_tunnel(host_dscp);
+    if (checked_bridges.insert(network.bridge.ifindex).second) {
+      check.check_bridge();
+      check.check_vlans(vlans_by_port);
+      check.check_upper_devices(secondary_addresses);
+      check.check_tunnel(host_dscp);
+    }
     check.check_guest_ports();
     check.check_remote_entries();
   }

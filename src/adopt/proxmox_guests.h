@@ -11,8 +11,6 @@
 
 namespace overlay::adopt {
 
-inline constexpr const char* kDefaultProxmoxDirectory = "/etc/pve";
-
 class ProxmoxGuests {
  public:
   using Clock = std::chrono::steady_clock;

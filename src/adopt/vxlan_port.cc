@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bridge/port_vlans.h"
 #include "wire/format.h"
 
 namespace overlay::adopt {
@@ -15,11 +16,13 @@ uint16_t select_vxlan_port(const HostView& view, std::span<const Link> links) {
   std::map<uint16_t, Rank> rank_by_port = {{wire::kKernelFormatInfo.udp_port, {0, 0, true}}};
   const bool has_networks = !view.networks_by_vni.empty();
   for (const Link& link : links) {
-    if (link.vxlan && link.master_ifindex != 0 &&
-        (!has_networks || view.networks_by_vni.contains(link.vxlan->vni))) {
-      auto& [used_count, device_count, is_default] = rank_by_port[link.vxlan->udp_port];
-      used_count += view.get_network(link.vxlan->vni).local_vms.empty() ? 0 : 1;
-      ++device_count;
+    for (const uint32_t vni : bridge::list_tunnel_vnis(link)) {
+      if (link.vxlan && link.master_ifindex != 0 &&
+          (!has_networks || view.networks_by_vni.contains(vni))) {
+        auto& [used_count, device_count, is_default] = rank_by_port[link.vxlan->udp_port];
+        used_count += view.get_network(vni).local_vms.empty() ? 0 : 1;
+        ++device_count;
+      }
     }
   }
   return std::ranges::max_element(rank_by_port, {}, [](const auto& entry) { return entry.second; })

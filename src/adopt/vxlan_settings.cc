@@ -17,7 +17,9 @@ constexpr uint64_t kInheritedTos = 1;
 
 /// Settings that overlayd preserves, that the inventory replaces, that other checks cover, or that
 /// no peer depends on.
-constexpr std::array<uint16_t, 18> kAcceptedTypes = {IFLA_VXLAN_ID,
+constexpr std::array<uint16_t, 20> kAcceptedTypes = {IFLA_VXLAN_ID,
+                                                     IFLA_VXLAN_COLLECT_METADATA,
+                                                     IFLA_VXLAN_VNIFILTER,
                                                      IFLA_VXLAN_TTL,
                                                      IFLA_VXLAN_PROXY,
                                                      IFLA_VXLAN_GROUP,

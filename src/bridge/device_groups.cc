@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bridge/port_vlans.h"
 #include "wire/udp_port.h"
 
 namespace overlay::bridge {
@@ -133,9 +134,7 @@ class DeviceGroups::Search {
         add_relation(ifindex, make_network_node(vni));
       }
     };
-    if (link->vxlan) {
-      add_networks({link->vxlan->vni});
-    }
+    add_networks(list_tunnel_vnis(*link));
     add_networks(list_vnis(groups_.vnis_by_name_, link->name));
     for (const std::string& name : link->alternative_names) {
       add_networks(list_vnis(groups_.vnis_by_name_, name));

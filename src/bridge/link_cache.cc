@@ -2,7 +2,10 @@
 
 #include <linux/if_link.h>
 
+#include <algorithm>
 #include <utility>
+
+#include "bridge/port_vlans.h"
 
 namespace overlay::bridge {
 namespace {
@@ -35,6 +38,7 @@ LinkCache::Changes LinkCache::refresh_links() {
       read_all_links();
     } else {
       read_stale_links();
+      read_vlans();
       if (stale_.has_address_change) {
         read_addresses();
       }
@@ -92,6 +96,32 @@ void LinkCache::read_stale_links() {
       replace_link(ifindex, netlink_.find_link(ifindex));
     }
     read_ports(ifindex);
+  }
+}
+
+void LinkCache::read_vlans() {
+  std::set<int> bridges;
+  for (const int ifindex : changes_.ifindexes) {
+    if (const Link* link = index_.find_link(ifindex);
+        link != nullptr && link->master_ifindex != 0) {
+      bridges.insert(link->master_ifindex);
+    }
+  }
+  std::optional<std::map<int, PortVlans>> vlans;
+  for (const int bridge : bridges) {
+    const std::vector<int> ports = index_.list_ports(bridge);
+    if (std::ranges::none_of(ports,
+                             [&](int port) { return is_shared_tunnel(*index_.find_link(port)); })) {
+      continue;
+    }
+    if (!vlans) {
+      vlans = list_port_vlans();
+    }
+    for (const int port : ports) {
+      Link link = *index_.find_link(port);
+      link.vlans = std::move((*vlans)[port]);
+      index_.set_link(std::move(link));
+    }
   }
 }
 

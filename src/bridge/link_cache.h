@@ -38,6 +38,8 @@ class LinkCache {
   void read_all_links();
   void read_addresses();
   void read_stale_links();
+  /// Sets Link::vlans on the bridges of the changed ports.
+  void read_vlans();
   /// A new port may replace one that has just lost its carrier, which Linux announces up to a
   /// second later.
   void read_ports(int master_ifindex);

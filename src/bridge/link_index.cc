@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "bridge/port_vlans.h"
+
 namespace overlay::bridge {
 namespace {
 
@@ -29,8 +31,8 @@ std::vector<LinkIndex::Entry> LinkIndex::list_entries(const Link& link) {
   for (const std::string& name : link.alternative_names) {
     add_entry(Field::kName, hash_name(name));
   }
-  if (link.vxlan) {
-    add_entry(Field::kVni, link.vxlan->vni);
+  for (const uint32_t vni : list_tunnel_vnis(link)) {
+    add_entry(Field::kVni, vni);
   }
   return entries;
 }

@@ -186,7 +186,7 @@ void change_link(nl_sock* socket, int ifindex, Modify modify) {
 
 struct DumpedFdbEntry {
   FdbEntry entry;
-  /// Both are 0 for an entry of a VXLAN device.
+  /// Both are 0 for an entry of a VXLAN device. `entry` does not have the VLAN yet.
   int bridge_ifindex;
   uint16_t vlan;
 };
@@ -226,8 +226,11 @@ int append_fdb_entry(nl_msg* message, void* entries) {
     entry.remote_address = is_ipv4 ? ntohl(nla_get_u32(attributes[NDA_DST])) : 0;
     entry.is_movable = (neighbor->ndm_flags & NTF_EXT_LEARNED) != 0 &&
                        (neighbor->ndm_state & (NUD_PERMANENT | NUD_NOARP)) == 0;
+    entry.source_vni =
+        attributes[NDA_SRC_VNI] != nullptr ? nla_get_u32(attributes[NDA_SRC_VNI]) : 0;
     entry.has_overrides =
-        !is_ipv4 || attributes[NDA_PORT] != nullptr || attributes[NDA_VNI] != nullptr;
+        !is_ipv4 || attributes[NDA_PORT] != nullptr ||
+        (attributes[NDA_VNI] != nullptr && nla_get_u32(attributes[NDA_VNI]) != entry.source_vni);
     for (const uint16_t type : {NDA_DST, NDA_PORT, NDA_VNI, NDA_IFINDEX}) {
       if (attributes[type] != nullptr && (type != NDA_DST || !is_ipv4)) {
         entry.destination_attributes[type].assign(
@@ -287,6 +290,12 @@ int send_fdb_request(nl_sock* socket, int type, int flags, const FdbEntry& entry
   nla_put(message, NDA_LLADDR, ETH_ALEN, &mac);
   if (entry.remote_address && !entry.destination_attributes.contains(NDA_DST)) {
     nla_put_u32(message, NDA_DST, htonl(*entry.remote_address));
+  }
+  if (entry.vlan != 0) {
+    nla_put_u16(message, NDA_VLAN, entry.vlan);
+  }
+  if (entry.source_vni != 0) {
+    nla_put_u32(message, NDA_SRC_VNI, entry.source_vni);
   }
   for (const auto& [attribute_type, payload] : entry.destination_attributes) {
     nla_put(message, attribute_type, static_cast<int>(payload.size()), payload.data());
@@ -370,6 +379,7 @@ std::vector<Link> Netlink::list_links() {
     link.addresses = std::move(addresses[link.ifindex].ipv4);
     link.address_texts = std::move(addresses[link.ifindex].texts);
   }
+  add_port_vlans(links);
   return links;
 }
 
@@ -607,16 +617,15 @@ std::vector<FdbEntry> Netlink::list_fdb_entries(int port_ifindex) {
   std::vector<DumpedFdbEntry> dump = dump_entries<DumpedFdbEntry>(
       socket_.get(), RTM_GETNEIGH, ifinfomsg{.ifi_family = AF_BRIDGE, .ifi_index = port_ifindex},
       append_fdb_entry, "list forwarding entries");
-  std::map<int, uint16_t> vlan_by_bridge;
-  for (const int ifindex : list_bridges_with_vlan_entries(dump)) {
-    if (const std::optional<Link> bridge = find_link(ifindex)) {
-      vlan_by_bridge[ifindex] = get_default_vlan(*bridge);
-    }
-  }
+  std::set<int> filtering_bridges = list_bridges_with_vlan_entries(dump);
+  std::erase_if(filtering_bridges, [&](int ifindex) {
+    const std::optional<Link> bridge = find_link(ifindex);
+    return !bridge || bridge->settings.get_integer(IFLA_BR_VLAN_FILTERING) == 0;
+  });
   std::vector<FdbEntry> entries;
   for (DumpedFdbEntry& dumped : dump) {
-    if (dumped.vlan == vlan_by_bridge[dumped.bridge_ifindex]) {
-      entries.push_back(std::move(dumped.entry));
+    if ((dumped.vlan != 0) == filtering_bridges.contains(dumped.bridge_ifindex)) {
+      entries.emplace_back(std::move(dumped.entry)).vlan = dumped.vlan;
     }
   }
   return entries;

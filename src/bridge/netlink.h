@@ -28,6 +28,16 @@ struct VxlanSettings {
   uint32_t local_address = 0;
 };
 
+struct PortVlans {
+  /// The VLAN that the port carries untagged in both directions, or 0.
+  uint16_t access_vlan = 0;
+  bool has_other_vlans = false;
+  /// As `bridge vlan tunnelshow`.
+  std::map<uint16_t, uint32_t> vnis_by_vlan;
+
+  bool operator==(const PortVlans&) const = default;
+};
+
 struct Link {
   int ifindex = 0;
   std::string name;
@@ -54,6 +64,8 @@ struct Link {
   Attributes settings;
   Attributes port_settings;
   std::optional<VxlanSettings> vxlan;
+  /// Set only by list_links() and LinkCache, and only on a bridge with an `external` VXLAN device.
+  PortVlans vlans;
 };
 
 struct FdbEntry {
@@ -74,6 +86,10 @@ struct FdbEntry {
   bool is_movable = false;
   /// The attributes beside an IPv4 address by which Linux tells two destinations apart.
   std::map<uint16_t, std::string> destination_attributes;
+  /// Of a bridge's entry. Writing 0 affects all VLANs of the port.
+  uint16_t vlan = 0;
+  /// Of the entry of an `external` VXLAN device.
+  uint32_t source_vni = 0;
 
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
   auto operator<=>(const FdbEntry&) const = default;
@@ -150,7 +166,7 @@ class Netlink {
   /// Returns the handles of the device's tc egress filters, and by default its ingress filters.
   std::vector<uint32_t> list_filter_handles(int ifindex, bool includes_ingress = true);
 
-  /// Of a bridge with `vlan_filtering`, only those of its default VLAN.
+  /// A bridge with `vlan_filtering` has one for each VLAN, unless they are all the same.
   /// With `port_ifindex`, only those that lead to that port and those of its own table.
   std::vector<FdbEntry> list_fdb_entries(int port_ifindex = 0);
   /// The further unicast addresses that devices accept for those above them, in any namespace.

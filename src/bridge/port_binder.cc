@@ -11,6 +11,7 @@
 
 #include "bridge/device_identity.h"
 #include "bridge/port_marks.h"
+#include "bridge/port_vlans.h"
 #include "bridge/residency.h"
 #include "bridge/tap_marks.h"
 #include "wire/udp_port.h"
@@ -79,9 +80,9 @@ void assign_address_indexes(const AddressMap& current, AddressMap& expected) {
   }
 }
 
-void remove_entry_if_present(Netlink& netlink, uint32_t ifindex, uint64_t mac) {
+void remove_entry_if_present(Netlink& netlink, uint32_t ifindex, uint64_t mac, uint16_t vlan = 0) {
   try {
-    netlink.remove_fdb_entry({.ifindex = static_cast<int>(ifindex), .mac = mac});
+    netlink.remove_fdb_entry({.ifindex = static_cast<int>(ifindex), .mac = mac, .vlan = vlan});
   } catch (const std::runtime_error&) {
     // The entry has gone with the port.
   }
@@ -140,7 +141,8 @@ bool may_tunnel_guest_of(const VxlanNetwork& bridge, uint32_t vni, const Adopted
     return false;
   }
   return std::ranges::any_of(bridge.guest_ports, [&](const Link& port) {
-    return (port.vxlan && port.vxlan->vni == vni && running_vm_count < network.vms_by_mac.size()) ||
+    return (std::ranges::count(list_tunnel_vnis(port), vni) != 0 &&
+            running_vm_count < network.vms_by_mac.size()) ||
            (is_ethernet_tunnel(port) && !has_own_tunnel &&
             has_guest_of(bridge, network, nullptr, links));
   });
@@ -197,7 +199,7 @@ void PortBinder::count_running_vms(std::span<const Link> links) {
     const auto bridge = devices_.find(link.master_ifindex);
     if (link.has_carrier && port != devices_.end() && port->second.role == kRoleGuest &&
         steering_.get_slots()[port->second.slot].mac != 0 && bridge != devices_.end() &&
-        bridge->second.vni == port->second.vni) {
+        (bridge->second.vni == port->second.vni || bridge->second.vni == kAnyVni)) {
       ++running_vm_counts_[port->second.vni];
     }
   }
@@ -219,7 +221,8 @@ void PortBinder::add_bridges_without_tunnel(std::span<const Link> links,
     const auto device = devices_.find(link.ifindex);
     const bool is_known = device != devices_.end() && device->second.role == kRoleBridge;
     const bool keeps_vni =
-        is_known && std::ranges::count(vxlan_networks, device->second.vni, &VxlanNetwork::vni) == 0;
+        is_known && device->second.vni != kAnyVni &&
+        std::ranges::count(vxlan_networks, device->second.vni, &VxlanNetwork::vni) == 0;
     VxlanNetwork bridge = read_bridge(link, keeps_vni ? device->second.vni : 0, links);
     // Tenants reuse addresses and names, so the ports of a new bridge do not tell its network.
     if (!networks.contains(bridge.vni) && std::ranges::none_of(networks, [&](const auto& network) {
@@ -334,7 +337,7 @@ void PortBinder::remove_unchecked_entries(std::span<const Link> links) {
     for (const FdbEntry& entry : netlink_.list_fdb_entries(port.ifindex)) {
       // The entry for the guest's own address can still show its arrival.
       if (entry.kind == FdbEntry::Kind::kLearned && !is_assigned_address(port, entry.mac)) {
-        remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
+        remove_entry_if_present(netlink_, entry.ifindex, entry.mac, entry.vlan);
       }
     }
   }
@@ -358,7 +361,7 @@ void PortBinder::remove_outdated_entries(const Group& group) {
     for (const int ifindex : ifindexes) {
       for (const FdbEntry& entry : netlink_.list_fdb_entries(ifindex)) {
         if (is_outdated(entry, bridge, network->second)) {
-          remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
+          remove_entry_if_present(netlink_, entry.ifindex, entry.mac, entry.vlan);
         }
       }
     }
@@ -372,7 +375,7 @@ bool PortBinder::is_outdated(const FdbEntry& entry, const VxlanNetwork& bridge,
     return false;
   }
   const bool is_listed = network.listed_macs.contains(entry.mac);
-  if (entry.ifindex == bridge.vxlan_device.ifindex) {
+  if (bridge.includes_tunnel_entry(entry)) {
     const auto gateway = addresses_.find({kGatewayKeyMac, bridge.vni, 0});
     return !is_listed && gateway != addresses_.end() &&
            load_shared(steering_.get_slots()[gateway->second].location) >= kArrived;
@@ -391,13 +394,15 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
                               std::span<const Link> links, std::span<const Link> all_links) {
   const uint32_t vni = vxlan_network.vni;
   const auto tunnel_ifindex = static_cast<uint32_t>(vxlan_network.vxlan_device.ifindex);
-  if (tunnel_ifindex != 0) {
-    attach_tunnel(vxlan_network, all_links);
-  } else {
+  // Several networks can share the bridge and its tunnel.
+  const bool is_first_network = !used_ifindexes_.contains(vxlan_network.bridge.ifindex);
+  if (tunnel_ifindex == 0) {
     attach_device(vxlan_network.bridge, {.role = kRoleBridge, .vni = vni});
+  } else if (is_first_network) {
+    attach_tunnel(vxlan_network, all_links);
   }
 
-  if (steering_.get_owner() == kOwnerDaemon) {
+  if (is_first_network && steering_.get_owner() == kOwnerDaemon) {
     std::ranges::move(list_upper_guest_problems(vxlan_network.bridge, links),
                       std::back_inserter(state_->problems));
   }
@@ -468,7 +473,7 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
   apply_tag_rules(network, slot_by_mac);
   if (const Link& tunnel = vxlan_network.vxlan_device;
       tunnel_ifindex != 0 && steering_.get_owner() == kOwnerDaemon) {
-    record_failure(tunnel, [&] { pin_awaited_addresses(tunnel, network, slot_by_mac); });
+    record_failure(tunnel, [&] { pin_awaited_addresses(vxlan_network, network, slot_by_mac); });
   }
   attach_relays(network, links, {.role = kRoleRelay, .vni = vni, .tunnel_ifindex = tunnel_ifindex},
                 slot_by_mac);
@@ -558,36 +563,36 @@ void PortBinder::set_identity(SteeringSlot& slot, const PortEvidence& port,
   }
 }
 
-void PortBinder::pin_awaited_addresses(const Link& tunnel, const AdoptedNetwork& network,
+void PortBinder::pin_awaited_addresses(const VxlanNetwork& vxlan_network,
+                                       const AdoptedNetwork& network,
                                        const std::map<uint64_t, uint32_t>& slots) {
   for (const auto& [mac, vm] : network.vms_by_mac) {
     if (vm.location != kArriving) {
       continue;
     }
     for (const uint64_t exclusive_mac : list_exclusive_macs(network, mac)) {
-      awaited_entries_.emplace(tunnel.ifindex, exclusive_mac);
+      const FdbEntry entry = {.ifindex = vxlan_network.vxlan_device.ifindex,
+                              .mac = exclusive_mac,
+                              .kind = FdbEntry::Kind::kLearned,
+                              .vlan = vxlan_network.vlan};
+      awaited_entries_.emplace(entry.ifindex, entry.mac, entry.vlan);
       if (!slots.contains(mac)) {
-        pinned_entries_.emplace(tunnel.ifindex, exclusive_mac);
-        netlink_.add_fdb_entry(
-            {.ifindex = tunnel.ifindex, .mac = exclusive_mac, .kind = FdbEntry::Kind::kLearned});
+        pinned_entries_.emplace(entry.ifindex, entry.mac, entry.vlan);
+        netlink_.add_fdb_entry(entry);
       }
     }
   }
 }
 
 void PortBinder::remove_obsolete_pins() {
-  std::set<int> tunnels;
-  for (const auto& key : pinned_entries_) {
-    if (!awaited_entries_.contains(key)) {
-      tunnels.insert(key.first);
+  for (const auto& [tunnel, mac, vlan] : pinned_entries_) {
+    if (awaited_entries_.contains({tunnel, mac, vlan})) {
+      continue;
     }
-  }
-  for (const int tunnel : tunnels) {
     for (const FdbEntry& entry : netlink_.list_fdb_entries(tunnel)) {
-      if (const std::pair key(entry.ifindex, entry.mac);
-          entry.kind == FdbEntry::Kind::kLearned && !entry.remote_address && !entry.is_movable &&
-          pinned_entries_.contains(key) && !awaited_entries_.contains(key)) {
-        remove_entry_if_present(netlink_, entry.ifindex, entry.mac);
+      if (entry.mac == mac && (vlan == 0 || entry.vlan == vlan) &&
+          entry.kind == FdbEntry::Kind::kLearned && !entry.remote_address && !entry.is_movable) {
+        remove_entry_if_present(netlink_, tunnel, mac, vlan);
       }
     }
   }
@@ -700,7 +705,7 @@ void PortBinder::set_location(SteeringSlot& slot, const std::vector<uint64_t>& e
       written_slots_.insert(&slot);
     }
     if (observed == kArriving || observed == kArrived) {
-      remove_learned_entries(slot.tunnel_ifindex, vm, exclusive_macs.size());
+      remove_learned_entries(slot, slot.tunnel_ifindex, vm, exclusive_macs.size());
       on_arrival_(static_cast<int>(slot.ifindex));
     }
     if (observed != kLocal) {
@@ -713,7 +718,7 @@ void PortBinder::set_location(SteeringSlot& slot, const std::vector<uint64_t>& e
     store_shared(slot.location, location);
   }
   if (static_macs_.erase(&slot) != 0) {
-    remove_learned_entries(slot.ifindex, vm, exclusive_macs.size());
+    remove_learned_entries(slot, slot.ifindex, vm, exclusive_macs.size());
   }
   if (load_shared(slot.end_generation) != 0) {
     for (const uint64_t mac : exclusive_macs) {
@@ -724,16 +729,19 @@ void PortBinder::set_location(SteeringSlot& slot, const std::vector<uint64_t>& e
 
 /// An address that can fail over to another VM has no static entry. After a move, the bridge floods
 /// the frames for it until it has learned it again.
-void PortBinder::remove_learned_entries(uint32_t ifindex, const AdoptedVm& vm,
-                                        size_t exclusive_count) {
+void PortBinder::remove_learned_entries(const SteeringSlot& slot, uint32_t ifindex,
+                                        const AdoptedVm& vm, size_t exclusive_count) {
   if (!vm.is_gateway && exclusive_count > vm.extra_macs.size()) {
     return;
   }
+  const uint16_t vlan = find_network_vlan(
+      steering_,
+      steering_.find_device(static_cast<int>(slot.ifindex)).value_or(SteeringDevice()).vni);
   for (const FdbEntry& entry : netlink_.list_fdb_entries(static_cast<int>(ifindex))) {
     if (std::cmp_equal(entry.ifindex, ifindex) && entry.is_movable &&
-        entry.kind != FdbEntry::Kind::kBridgeAddress &&
+        (vlan == 0 || entry.vlan == vlan) && entry.kind != FdbEntry::Kind::kBridgeAddress &&
         (vm.is_gateway || std::ranges::count(vm.extra_macs, entry.mac) != 0)) {
-      remove_entry_if_present(netlink_, ifindex, entry.mac);
+      remove_entry_if_present(netlink_, ifindex, entry.mac, entry.vlan);
     }
   }
 }
@@ -766,8 +774,9 @@ void PortBinder::attach_tunnel(const VxlanNetwork& network, std::span<const Link
   };
   const uint32_t raised_from_mtu = get_entry(tunnel).original_mtu;
   const uint32_t max_mtu = get_max_tunnel_mtu(tunnel, links);
-  SteeringDevice device{.role = kRoleTunnel, .vni = network.vni, .original_mtu = raised_from_mtu};
-  SteeringDevice bridge{.role = kRoleBridge, .vni = network.vni};
+  const uint32_t vni = network.vlan != 0 ? kAnyVni : network.vni;
+  SteeringDevice device{.role = kRoleTunnel, .vni = vni, .original_mtu = raised_from_mtu};
+  SteeringDevice bridge{.role = kRoleBridge, .vni = vni};
   if (steering_.get_owner() != kOwnerDaemon) {
     attach_device(network.bridge, bridge);
     attach_device(tunnel, device);
@@ -801,7 +810,8 @@ void PortBinder::attach_tunnel(const VxlanNetwork& network, std::span<const Link
       record_mtu(netlink_.exchange_mtu(tunnel, max_mtu));
     }
   });
-  if (!tunnel.is_up && std::ranges::any_of(network.guest_ports, &Link::has_carrier)) {
+  if (!tunnel.is_up &&
+      (network.vlan != 0 || std::ranges::any_of(network.guest_ports, &Link::has_carrier))) {
     state_->problems.push_back(fmt::format("VXLAN device {} is down", tunnel.name));
   }
 }

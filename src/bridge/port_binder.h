@@ -156,7 +156,7 @@ class PortBinder {
                     uint32_t vni, uint64_t mac);
   /// Keeps the bridge from learning an arriving guest's addresses on its unattached port, to which
   /// it forwards nothing.
-  void pin_awaited_addresses(const Link& tunnel, const AdoptedNetwork& network,
+  void pin_awaited_addresses(const VxlanNetwork& vxlan_network, const AdoptedNetwork& network,
                              const std::map<uint64_t, uint32_t>& slots);
   /// Removes the `pinned_entries_` that are not in `awaited_entries_`. A sticky entry does not
   /// expire while its address is in use on any port.
@@ -170,7 +170,8 @@ class PortBinder {
   /// Only that VM may use `exclusive_macs`, so they get static forwarding entries.
   void set_location(SteeringSlot& slot, const std::vector<uint64_t>& exclusive_macs,
                     const AdoptedVm& vm);
-  void remove_learned_entries(uint32_t ifindex, const AdoptedVm& vm, size_t exclusive_count);
+  void remove_learned_entries(const SteeringSlot& slot, uint32_t ifindex, const AdoptedVm& vm,
+                              size_t exclusive_count);
   void apply_tag_rules(const AdoptedNetwork& network, const std::map<uint64_t, uint32_t>& slots);
   void attach_tunnel(const VxlanNetwork& network, std::span<const Link> links);
   void attach_relays(const AdoptedNetwork& network, std::span<const Link> links,
@@ -215,9 +216,9 @@ class PortBinder {
   std::map<uint32_t, std::set<uint64_t>> counted_macs_by_vni_;
   /// The networks whose addresses have not changed since remove_outdated_entries().
   std::set<uint32_t> checked_vnis_;
-  /// The VXLAN device's ifindex and the address, for each entry of pin_awaited_addresses(). The
-  /// next process calls make_tunnel_entries_movable() instead.
-  std::set<std::pair<int, uint64_t>> pinned_entries_;
+  /// The VXLAN device's ifindex, the address and the VLAN, for each entry of
+  /// pin_awaited_addresses(). The next process calls make_tunnel_entries_movable() instead.
+  std::set<std::tuple<int, uint64_t, uint16_t>> pinned_entries_;
   /// By slot.
   std::map<uint32_t, uint64_t> awaited_claims_;
   TunnelTable tunnel_table_;
@@ -229,7 +230,7 @@ class PortBinder {
   std::set<int> used_ifindexes_;
   std::map<int, uint32_t> slot_by_ifindex_;
   std::set<int> new_ifindexes_;
-  std::set<std::pair<int, uint64_t>> awaited_entries_;
+  std::set<std::tuple<int, uint64_t, uint16_t>> awaited_entries_;
   /// Of the group that is being bound.
   GroupState* state_ = nullptr;
   GroupState deleted_group_state_;

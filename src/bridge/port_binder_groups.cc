@@ -19,7 +19,7 @@ NetworkKeys list_keys(uint32_t vni, const AdoptedNetwork& network) {
 }
 
 uint32_t get_recorded_vni(const SteeringDevice& device) {
-  return is_bound_role(device.role) ? device.vni : 0;
+  return is_bound_role(device.role) && device.vni != kAnyVni ? device.vni : 0;
 }
 
 }  // namespace
@@ -139,6 +139,7 @@ void PortBinder::find_networks(Group& group, const std::multimap<int, FdbEntry>&
   }
   state_ = &group.state;
   state_->problems = list_layout_problems(group.links);
+  std::ranges::move(list_unmapped_port_problems(group.links), std::back_inserter(state_->problems));
   group.vxlan_networks = find_vxlan_networks(group.links, entries);
   for (const VxlanNetwork& network : group.vxlan_networks) {
     bridge_names_[network.vni] = network.bridge.name;

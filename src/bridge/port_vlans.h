@@ -1,7 +1,8 @@
-// The VLANs of bridges that have `vlan_filtering`.
+// The VLANs of bridges that have `vlan_filtering`. Every function throws std::runtime_error.
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "bridge/netlink.h"
 
@@ -11,8 +12,16 @@ namespace overlay::bridge {
 /// `vlan_filtering`.
 uint16_t get_default_vlan(const Link& bridge);
 
-/// Returns, by ifindex, the VLAN of each bridge port that has exactly one and carries it untagged
-/// in both directions. Throws std::runtime_error.
-std::map<int, uint16_t> list_access_ports();
+/// By the ifindex of each bridge port.
+std::map<int, PortVlans> list_port_vlans();
+
+/// True for an `external` VXLAN device, which carries one VNI for each VLAN of its bridge.
+bool is_shared_tunnel(const Link& link);
+
+/// Sets Link::vlans of the ports of each bridge that has such a device.
+void add_port_vlans(std::span<Link> links);
+
+/// Empty unless `link` is a VXLAN device.
+std::vector<uint32_t> list_tunnel_vnis(const Link& link);
 
 }  // namespace overlay::bridge

@@ -64,7 +64,12 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
     }
     case kRoleTunnel:
       if (get_admitted_verdict(skb) != 0) {
-        return overlay_deliver_frame(skb, device->vni, overlay_judge_admitted(skb, device->vni));
+        // A tag would choose the frame's VLAN, in place of its VNI.
+        if (device->vni == kAnyVni && skb->vlan_present != 0) {
+          return kDrop;
+        }
+        const uint32_t vni = get_frame_vni(skb, *device);
+        return overlay_deliver_frame(skb, vni, overlay_judge_admitted(skb, vni));
       }
       if ((skb->tc_index & kDeliveryFlag) != 0) {
         overlay_subtract_relayed(skb);
@@ -107,16 +112,17 @@ extern "C" [[gnu::noinline]] int overlay_steer_egress(__sk_buff* skb) {
     return state->owner == kOwnerDaemon ? redirect_packet(0, 0) : kContinue;
   }
   restore_tc_index(skb);
+  const uint32_t vni = get_frame_vni(skb, *device);
   const SteeringDevice* origin = find_bypassed_tunnel(skb, *device);
   if (origin == nullptr) {
-    origin = find_origin(skb, *device);
+    origin = find_origin(skb, vni);
   }
   if (origin == nullptr && is_from_shaper(skb) &&
       (device->role == kRoleGuest || (device->role == kRoleTunnel && has_detour_address(skb)))) {
     return kContinue;
   }
   if (device->role != kRoleSegmenter && is_from_unattached_port(skb, *state, origin)) {
-    return hold_unattached_port_frame(skb, *state, device->vni);
+    return hold_unattached_port_frame(skb, *state, vni);
   }
   switch (device->role) {
     case kRoleTunnel:

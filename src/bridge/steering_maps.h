@@ -56,6 +56,9 @@ enum SteeringRole : uint32_t {
 /// The keys of hold_device_map.
 enum HoldDeviceIndex : uint32_t { kPortHoldDevice, kNewPortHoldDevice, kHoldDeviceCount };
 
+/// SteeringDevice::vni of a bridge and of its VXLAN device if each of their VLANs is a network.
+inline constexpr uint32_t kAnyVni = 1 << 24;
+
 struct SteeringDevice {
   SteeringRole role;
   /// Of an uplink or a guest port. A relay has that of its guest port, or 0.

@@ -46,6 +46,15 @@ wire::OuterSettings select_outer_settings(std::span<const VxlanNetwork> networks
   return result.value_or(wire::OuterSettings());
 }
 
+uint16_t find_network_vlan(const Steering& steering, uint32_t vni) {
+  return steering.get_receiver_sets() == nullptr
+             ? 0
+             : HashMap<uint32_t, TunnelFeatures>(steering.get_egress_program(), "feature_map")
+                   .find_entry(vni)
+                   .value_or(TunnelFeatures())
+                   .vlan;
+}
+
 std::set<uint32_t> TunnelTable::load_table(Steering& steering) {
   // The programs of another release lack the map.
   if (!map_ && steering.get_receiver_sets() != nullptr) {
@@ -74,7 +83,8 @@ void TunnelTable::update_networks(const std::set<uint32_t>& vnis,
     // The peers send a copy of their own to a host that has no adopted VM in the network.
     const TunnelFeatures features = {
         .group_address = network.guest_ports.empty() ? 0 : get_tunnel_group(tunnel),
-        .has_proxy = static_cast<uint32_t>(tunnel.settings.get_integer(IFLA_VXLAN_PROXY))};
+        .has_proxy = static_cast<uint32_t>(tunnel.settings.get_integer(IFLA_VXLAN_PROXY)),
+        .vlan = network.vlan};
     if (features != TunnelFeatures{}) {
       features_by_vni[network.vni] = features;
     }

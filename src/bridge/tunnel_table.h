@@ -19,6 +19,9 @@ wire::Ipv4Address get_tunnel_group(const Link& tunnel);
 /// Returns the largest TTL of the devices, and their DSCP if all have the same.
 wire::OuterSettings select_outer_settings(std::span<const VxlanNetwork> networks);
 
+/// Returns the VxlanNetwork::vlan that TunnelTable has written for `vni`.
+uint16_t find_network_vlan(const Steering& steering, uint32_t vni);
+
 /// Its functions throw std::runtime_error.
 class TunnelTable {
  public:

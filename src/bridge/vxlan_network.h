@@ -1,4 +1,5 @@
-// A host's kernel VXLAN configuration: one bridge and one VXLAN device for each network.
+// A host's kernel VXLAN configuration: one bridge and one VXLAN device for each network, or one
+// VLAN of a bridge whose `external` VXLAN device maps VLANs to VNIs.
 #pragma once
 
 #include <span>
@@ -19,6 +20,14 @@ struct VxlanNetwork {
   std::vector<Link> guest_ports;
   /// Of the bridge and of the VXLAN device, without the bridge's own addresses.
   std::vector<FdbEntry> fdb_entries;
+  /// 0 unless other networks share the bridge and the VXLAN device. `guest_ports` and `fdb_entries`
+  /// are then those of this VLAN.
+  uint16_t vlan = 0;
+
+  /// False for an entry of the VXLAN device that belongs to another network.
+  bool includes_tunnel_entry(const FdbEntry& entry) const;
+  /// Returns `entry` such that writing it affects no other network.
+  FdbEntry restrict_entry(FdbEntry entry) const;
 };
 
 /// Returns the bridges that have a VXLAN device on the fleet's UDP port, in VNI order.
@@ -28,9 +37,12 @@ std::vector<VxlanNetwork> find_vxlan_networks(std::span<const Link> links,
 /// Returns the network of a bridge that has no VXLAN device.
 VxlanNetwork read_bridge(const Link& bridge, uint32_t vni, std::span<const Link> links);
 
-/// Returns one sentence for each VXLAN device on the fleet's UDP port that does not have one VNI
-/// and one bridge to itself.
+/// Returns one sentence for each VXLAN device on the fleet's UDP port that has neither of those
+/// layouts.
 std::vector<std::string> list_layout_problems(std::span<const Link> links);
+
+/// Returns one sentence for each port beside a shared VXLAN device that is in no network.
+std::vector<std::string> list_unmapped_port_problems(std::span<const Link> links);
 
 /// True for a device that encapsulates Ethernet frames.
 bool is_ethernet_tunnel(const Link& link);

@@ -167,6 +167,9 @@ void FleetState::apply_change(const schema::StateChange& change, inventory::Dirt
     unreported_networks.clear();
     rejoined_addresses.clear();
   }
+  if (change.token_series() != 0) {
+    token_series = change.token_series();
+  }
   if (change.has_plan()) {
     plan = change.plan();
   }
@@ -195,6 +198,7 @@ schema::StateChange FleetState::make_snapshot() const {
                                                  unreported_networks.end());
   snapshot.mutable_rejoined_addresses()->Add(rejoined_addresses.begin(), rejoined_addresses.end());
   *snapshot.mutable_plan() = plan;
+  snapshot.set_token_series(token_series);
   snapshot.mutable_requests()->Add(requests.get_records().begin(), requests.get_records().end());
   snapshot.mutable_histories()->Add(histories.get_records().begin(), histories.get_records().end());
   return snapshot;

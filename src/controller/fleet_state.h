@@ -59,6 +59,8 @@ struct FleetState {
   /// See StateChange.rejoined_addresses.
   std::set<uint32_t> rejoined_addresses;
   schema::WavePlan plan;
+  /// See StateChange.token_series.
+  uint64_t token_series = 0;
   /// See FleetRecord.lost_revision. While it is set, no tables are sent.
   uint64_t lost_revision = 0;
   RequestHistory requests;

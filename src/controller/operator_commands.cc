@@ -168,6 +168,12 @@ class CommandHandler {
         return;
       case api::ChangeRequest::kConfirmStore:
         return decision_.record_event("confirm-store", "the controllers wait for no absent host");
+      case api::ChangeRequest::kRevokeJoinTokens:
+        // A count could repeat after a restore.
+        decision_.change.set_token_series(
+            std::chrono::system_clock::now().time_since_epoch().count());
+        return decision_.record_event("revoke-tokens",
+                                      "the join tokens issued so far admit no host");
       case api::ChangeRequest::KIND_NOT_SET:
         break;
     }

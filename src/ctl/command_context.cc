@@ -53,6 +53,7 @@ std::optional<api::WaitRequest> make_wait_request(const api::ChangeRequest& requ
       wait.set_needs_targets(!response.affected_hosts().empty());
       return wait;
     case api::ChangeRequest::kConfirmStore:
+    case api::ChangeRequest::kRevokeJoinTokens:
       return std::nullopt;
     case api::ChangeRequest::kStartRollout:
     case api::ChangeRequest::kResumeRollout:

@@ -49,7 +49,7 @@ void print_token(CommandContext& context, const TokenArguments& arguments) {
 
 }  // namespace
 
-void add_token_command(CLI::App& group, CommandContext& context) {
+void add_token_commands(CLI::App& group, CommandContext& context) {
   const auto arguments = std::make_shared<TokenArguments>();
   CLI::App& command =
       context.add_command(group, "token", "Print a token for `overlay-adopt join`",
@@ -58,6 +58,9 @@ void add_token_command(CLI::App& group, CommandContext& context) {
       ->capture_default_str();
   command.add_option("--host", arguments->host_name,
                      "Admit only this host, which may be in the inventory already");
+  context.add_change_command(
+      group, "revoke-tokens", "End all join tokens that have been issued",
+      [](api::ChangeRequest& request) { request.mutable_revoke_join_tokens(); });
 }
 
 void add_adoption_obstacles(CommandContext& context, const std::vector<std::string>& options,
@@ -77,8 +80,24 @@ void add_adoption_obstacles(CommandContext& context, const std::vector<std::stri
 }
 
 void hand_back_hosts(CommandContext& context) {
-  const api::HostCommandReport report =
-      call_as_operator(context, &api::FleetApi::Stub::HandBackHosts, api::HostCommandRequest());
+  constexpr uint32_t kWaveGrowthFactor = 4;
+  constexpr uint32_t kMaxWaveSize = 256;
+  api::HostCommandRequest request;
+  request.set_max_host_count(1);
+  api::HostCommandReport report;
+  do {
+    const api::HostCommandReport wave =
+        call_as_operator(context, &api::FleetApi::Stub::HandBackHosts, request);
+    report.set_host_count(report.host_count() + wave.host_count());
+    report.mutable_errors()->insert(wave.errors().begin(), wave.errors().end());
+    request.set_last_host_name(wave.last_host_name());
+    request.set_max_host_count(
+        std::min(request.max_host_count() * kWaveGrowthFactor, kMaxWaveSize));
+    if (!wave.last_host_name().empty()) {
+      fmt::print(stderr, "hand-back has reached host {}, and failed on {} of {} hosts\n",
+                 wave.last_host_name(), report.errors_size(), report.host_count());
+    }
+  } while (!request.last_host_name().empty());
   context.print_result(
       report, fmt::format("handed back {} of {} hosts\n",
                           report.host_count() - report.errors_size(), report.host_count()));

@@ -7,7 +7,7 @@
 namespace overlay::ctl {
 
 /// Adds `token` to the group `host`.
-void add_token_command(CLI::App& group, CommandContext& context);
+void add_token_commands(CLI::App& group, CommandContext& context);
 
 /// Asks the hosts that a rollout would adopt what would keep `take-over` with `options` from
 /// succeeding, and adds the answers to `report`.

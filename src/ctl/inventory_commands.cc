@@ -211,7 +211,7 @@ class InventoryCommands {
     add.add_option("--underlay-mtu", arguments_->underlay_mtu, "MTU toward an unmanaged host");
     add.add_option("--vxlan-port", arguments_->vxlan_port, "UDP port of the whole fleet's VXLAN");
 
-    add_token_command(group, context_);
+    add_token_commands(group, context_);
     add_edit(group, "remove", "Remove a host that has no VMs",
              [](const Arguments& arguments, auto& edit) {
                edit.mutable_remove_hosts()->add_names(arguments.name);

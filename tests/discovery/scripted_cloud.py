@@ -16,6 +16,7 @@ def get_domain_directory(host):
 def get_port_options(host):
     return [f"--libvirt-directory={get_domain_directory(host)}",
             f"--proxmox-directory={host.fleet.directory}/pve-{host.name}",
+            f"--incus-directory={host.directory}/incus",
             f"--agent-directory=/run/libvirt-{host.name}/agent"]
 
 

@@ -134,3 +134,21 @@ def test_host_credentials_change_nothing_before_an_operator_asks(fleet):
             (adopted, ["rollback"])):
         result = run_as_host(host, *arguments)
         assert result.returncode == 3 and "certificate" in result.stderr, arguments
+
+
+def test_revoked_token_admits_no_host(fleet):
+    h1, h2 = fleet.create_hosts(2)
+    for host in (h1, h2):
+        host.create_network(100)
+    allow_joins(fleet)
+    token = issue_token(fleet)
+    run_join(h1, token)
+    fleet.run_overlayctl("host", "revoke-tokens")
+    fleet.controller.kill()
+    fleet.controller.wait()
+    fleet.start_controller()
+    refusal = run_join(h2, token, check=False)
+    assert refusal.returncode != 0 and "has been revoked" in refusal.stderr
+    assert [host["name"] for host in fleet.get_status()["hosts"]] == ["h1"]
+    run_join(h2, issue_token(fleet))
+    start_services(h1)

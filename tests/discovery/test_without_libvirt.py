@@ -1,4 +1,4 @@
-"""Guests of Proxmox VE, and of a hypervisor that tells the agent nothing."""
+"""Guests of Proxmox VE, of Incus, and of a hypervisor that tells the agent nothing."""
 
 import dataclasses
 
@@ -60,6 +60,38 @@ def test_proxmox_guests_are_known_before_their_first_frames(fleet):
     fleet.run_overlayctl("wait")
     assert_clean_stream(peer, idle)
     assert_clean_stream(unmanaged, peer)
+
+
+def write_incus_instance(host, name, port, mac, device_keys=""):
+    directory = host.directory / "incus/virtual-machines" / name
+    directory.mkdir(parents=True)
+    (directory / "backup.yaml").write_text(f"""container:
+  config:
+    volatile.eth0.host_name: {port}
+    volatile.eth0.hwaddr: "{mac}"
+  devices:
+    eth0:
+      type: nic
+      {device_keys}
+snapshots:
+- config:
+    volatile.eth1.host_name: {port}
+    volatile.eth1.hwaddr: 10:66:6a:ff:ff:ff
+""")
+
+
+def test_incus_guest_is_known_before_its_first_frame(fleet):
+    h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=1,
+                                    layout=Layout(has_libvirt_addresses=False))
+    own_mac, generated_mac = "10:66:6a:00:00:01", "10:66:6a:00:00:02"
+    write_incus_instance(h1, "own-address", "vnet1", generated_mac, f"hwaddr: {own_mac}")
+    write_incus_instance(h2, "generated-address", "vnet2", generated_mac)
+    peer, guest = TapGuest(h1, mac=own_mac), TapGuest(h2, mac=generated_mac)
+    wait_for_vm(fleet, guest.mac, host="h2")
+    peer.announce_address()
+    wait_for_vm(fleet, peer.mac, host="h1")
+    fleet.run_overlayctl("wait")
+    assert_clean_stream(guest, peer)
 
 
 @pytest.mark.parametrize("has_rules", [False, True])

@@ -37,6 +37,7 @@ done
 mount -t virtiofs -o ro root /host
 cd /host
 mount -t devtmpfs devtmpfs dev && mount -t proc proc proc && mount -t sysfs sysfs sys
+ln -s /proc/self/fd/0 dev/stdin
 mount -t tmpfs tmpfs run && mount -t tmpfs tmpfs var/tmp
 mount --move . /
 exec chroot . /bin/sh -c {command}

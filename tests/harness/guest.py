@@ -60,6 +60,7 @@ class Guest:
         commands += [
             f"sysctl -qw net.ipv6.conf.{self.port}.disable_ipv6=1",
             f"ip link set {self.port} mtu {self.layout.mtu} master {bridge} up",
+            self.layout.port_commands.format(port=self.bridge_port, vni=self.vni),
         ]
         host.run_shell("\n".join(commands))
 

@@ -23,6 +23,8 @@ class Layout:
     # The names of a guest's device, and of the port that leads to its firewall bridge.
     port_name: str = "vnet{index}"
     firewall_port_name: str = "fwpr{index}"
+    # Run once a guest's port is on its network's bridge. They may have {port} and {vni}.
+    port_commands: str = ""
     # A guest's port has the guest's address with the first byte fe.
     has_libvirt_addresses: bool = True
     mtu: int = 1500

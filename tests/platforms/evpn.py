@@ -40,7 +40,7 @@ def get_frr_directory(namespace):
     return namespace.fleet.directory / f"frr-{namespace.name}"
 
 
-def start_frr(namespace, address, interfaces, is_leaf):
+def start_frr(namespace, address, interfaces, is_leaf, get_command):
     directory = get_frr_directory(namespace)
     directory.mkdir()
     shutil.chown(directory, "frr", "frr")
@@ -65,7 +65,7 @@ def start_frr(namespace, address, interfaces, is_leaf):
     (directory / "bgpd.conf").write_text("\n".join(lines) + "\n")
     for daemon in ("zebra", "bgpd"):
         namespace.start_process(
-            daemon, f"/usr/lib/frr/{daemon}", "-f", directory / f"{daemon}.conf",
+            daemon, *get_command(f"usr/lib/frr/{daemon}"), "-f", directory / f"{daemon}.conf",
             "-i", directory / f"{daemon}.pid", "-z", directory / "zserv.api",
             "--vty_socket", directory, "-P", 0, "--log", "stdout",
         )
@@ -82,11 +82,14 @@ class Evpn(Cloud):
     )
     underlay = BgpUnderlay
 
+    def get_frr_command(self, path):
+        return [f"/{path}"]
+
     def start_services(self):
         underlay = self.fleet.underlay
-        start_frr(underlay, CONTROLLER_ADDRESS, underlay.links, is_leaf=False)
+        start_frr(underlay, CONTROLLER_ADDRESS, underlay.links, False, self.get_frr_command)
         for host in self.hosts:
-            start_frr(host, host.address, UPLINKS, is_leaf=True)
+            start_frr(host, host.address, UPLINKS, True, self.get_frr_command)
         for host in self.hosts:
             wait_until(
                 lambda: host.run_shell("ip route").count("nexthop")
@@ -99,7 +102,7 @@ class Evpn(Cloud):
 
         def get_remote_address(host):
             output = host.run_command(
-                "vtysh", "--vty_socket", get_frr_directory(host),
+                *self.get_frr_command("usr/bin/vtysh"), "--vty_socket", get_frr_directory(host),
                 "-c", f"show evpn mac vni {VNI} json",
             ).stdout
             macs = json.loads(output[output.find("{"):] or "{}").get("macs", {})

@@ -120,18 +120,18 @@ inline bool claim_frame(const __sk_buff* skb, CurrentFrame& frame) {
   return frame.claiming_ifindex == skb->ifindex;
 }
 
-/// Returns the device through which the frame has entered the bridge of `device`, or null.
+/// Returns the device through which the frame has entered the network `vni`, or null.
 ///
 /// After conntrack has reassembled an IPv6 datagram, its new fragments have no ingress_ifindex.
 /// They keep tc_index, which an ingress qdisc may have overwritten with its class.
-inline const SteeringDevice* find_origin(const __sk_buff* skb, const SteeringDevice& device) {
+inline const SteeringDevice* find_origin(const __sk_buff* skb, uint32_t vni) {
   uint32_t ifindex = skb->ingress_ifindex;
   if (ifindex == 0 && (skb->tc_index & kDeliveryFlag) == 0) {
     uint32_t slot_index = 0;
     if ((skb->tc_index & ~kSlotMask) == kGuestFlag) {
       slot_index = skb->tc_index & kSlotMask;
     } else if (may_be_ipv6_fragment(skb)) {
-      const uint32_t* last = find_value(fragment_map, {load_addresses(skb).source, device.vni, 0});
+      const uint32_t* last = find_value(fragment_map, {load_addresses(skb).source, vni, 0});
       slot_index = last != nullptr ? *last : 0;
     }
     Slot* slot = find_value(slot_map, slot_index);
@@ -139,7 +139,7 @@ inline const SteeringDevice* find_origin(const __sk_buff* skb, const SteeringDev
   }
   // A port that has moved to another bridge has no origin until overlayd has identified it again.
   const SteeringDevice* origin = find_value(device_map, ifindex);
-  return origin != nullptr && origin->vni == device.vni ? origin : nullptr;
+  return origin != nullptr && (origin->vni == vni || origin->vni == kAnyVni) ? origin : nullptr;
 }
 
 /// A filter on a VXLAN device's ingress overwrites tc_index with its class, so a frame from

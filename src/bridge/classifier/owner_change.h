@@ -96,7 +96,8 @@ inline uint32_t find_destination(uint32_t vni, MacAddress mac) {
 
 /// For a guest's frame at the egress of its VXLAN device. Returns the owner that gets the frame, or
 /// sets `is_held`. A frame for one peer is held here, where a large TCP segment is still one
-/// packet. The copies of any other are held by owner_change.bpf.cc.
+/// packet. The copies of any other are held by owner_change.bpf.cc. So is every frame of an
+/// `external` device, which would discard one that returns without its metadata.
 inline SteeringOwner select_sender(__sk_buff* skb, State& state, const SteeringDevice& origin,
                                    bool& is_held) {
   const SteeringOwner earlier_owner = state.owner;
@@ -116,7 +117,9 @@ inline SteeringOwner select_sender(__sk_buff* skb, State& state, const SteeringD
   if (state.owner != kOwnerKernel) {
     return kOwnerDaemon;
   }
-  is_held = hold_if_closed(skb, destination->gate, index, kToTunnelFlag | origin.slot);
+  const SteeringDevice* tunnel = find_value(device_map, skb->ifindex);
+  is_held = tunnel != nullptr && tunnel->vni != kAnyVni &&
+            hold_if_closed(skb, destination->gate, index, kToTunnelFlag | origin.slot);
   skb->tc_index = kHandBackIndex;
   return kOwnerKernel;
 }

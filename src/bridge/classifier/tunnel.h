@@ -3,6 +3,7 @@
 
 #include "bridge/classifier/frames.h"
 #include "bridge/classifier/owner_change.h"
+#include "bridge/classifier/shared_tunnel.h"
 #include "bridge/classifier/tunnel_detour.h"
 #include "bridge/classifier/tunnel_features.h"
 #include "bridge/fast_path/transmit.h"
@@ -122,7 +123,7 @@ inline int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice
     // No guest has slot 0, so only the bridge sees this frame.
     record_learned_port(device.vni, addresses.source, 0);
     skb->tc_index = kDeliveryFlag;
-    return redirect_packet(device.tunnel_ifindex, BPF_F_INGRESS);
+    return redirect_to_tunnel_ingress(skb, device);
   }
   uint32_t receivers = 0;
   if (is_group_address(addresses.source)) {
@@ -148,7 +149,7 @@ inline int receive_from_relay(__sk_buff* skb, State& state, const SteeringDevice
     record_learned_port(device.vni, source, 0);
   }
   skb->tc_index = kDeliveryFlag | receivers;
-  return redirect_packet(device.tunnel_ifindex, BPF_F_INGRESS);
+  return redirect_to_tunnel_ingress(skb, device);
 }
 
 /// The hold is here, after any shaper that has delayed the frame.

@@ -38,15 +38,24 @@ std::string require_operator(const grpc::ServerContext& context) {
   return *name;
 }
 
+uint64_t read_token_series(Replica& replica) {
+  replica.synchronize();
+  return replica.read_state([](const FleetState& state) { return state.token_series; });
+}
+
 /// Returns the only host that the token admits, or "". A connection can outlast its certificate.
-std::string require_token(const grpc::ServerContext& context) {
-  const std::pair<std::string, std::string> fields =
+std::string require_token(const grpc::ServerContext& context, Replica& replica) {
+  const std::vector<std::string> fields =
       absl::StrSplit(find_client_name(context, kJoinUriPrefix).value_or(""), '/');
   int64_t expiry_time = 0;
-  if (!absl::SimpleAtoi(fields.first, &expiry_time) || get_unix_time() > expiry_time) {
+  if (fields.size() != 3 || !absl::SimpleAtoi(fields[0], &expiry_time) ||
+      get_unix_time() > expiry_time) {
     throw AccessError("the call needs a join token that has not expired");
   }
-  return fields.second;
+  if (fields[1] != std::to_string(read_token_series(replica))) {
+    throw AccessError("the join token has been revoked; get another with 'overlayctl host token'");
+  }
+  return fields[2];
 }
 
 common::Identity load_authority(const std::filesystem::path& directory) {
@@ -98,8 +107,8 @@ grpc::Status FleetService::IssueToken(grpc::ServerContext* context,
     response->set_certificate(common::encode_certificate(common::issue_certificate(
         load_authority(credentials_directory_), key,
         {.role = "join token",
-         .names = fmt::format("URI:{}{}/{}", kJoinUriPrefix, get_unix_time() + validity.count(),
-                              request->host_name()),
+         .names = fmt::format("URI:{}{}/{}/{}", kJoinUriPrefix, get_unix_time() + validity.count(),
+                              read_token_series(replica_), request->host_name()),
          .validity = validity})));
     response->set_key(common::encode_private_key(key));
     response->set_ca_certificates(common::read_file(credentials_directory_ / kCaFileName));
@@ -154,7 +163,7 @@ void FleetService::add_host(const api::JoinRequest& request, bool may_exist) {
 grpc::Status FleetService::JoinFleet(grpc::ServerContext* context, const api::JoinRequest* request,
                                      api::JoinResponse* response) {
   return run_call([&] {
-    const std::string only_name = require_token(*context);
+    const std::string only_name = require_token(*context, replica_);
     const std::string& name = request->host().name();
     if (!only_name.empty() && only_name != name) {
       throw AccessError(fmt::format("the token admits only host '{}'", only_name));
@@ -218,13 +227,18 @@ grpc::Status FleetService::HandBackHosts(grpc::ServerContext* context,
       const std::vector<std::string> due_names = list_due_hosts(state.plan);
       const std::set<std::string> adopting_names(due_names.begin(), due_names.end());
       for (const auto& [name, entry] : state.inventory.get_hosts()) {
-        if (entry.host.reports_ports() &&
+        if (entry.host.reports_ports() && name > request->last_host_name() &&
             (entry.host.has_adoption() || adopting_names.contains(name))) {
           names.push_back(name);
         }
       }
     });
+    std::ranges::sort(names);
+    const bool has_more =
+        request->max_host_count() != 0 && names.size() > request->max_host_count();
+    names.resize(has_more ? request->max_host_count() : names.size());
     *response = run_commands(names, schema::AdoptionCommand::ACTION_HAND_BACK, *request);
+    response->set_last_host_name(has_more ? names.back() : "");
   });
 }
 

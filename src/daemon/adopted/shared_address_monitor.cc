@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "bridge/residency.h"
+#include "bridge/tunnel_table.h"
 
 namespace overlay::daemon {
 namespace {
@@ -42,7 +43,9 @@ void SharedAddressMonitor::remove_stale_entries() {
       continue;
     }
     try {
-      netlink_.remove_fdb_entry({.ifindex = static_cast<int>(slot.tunnel_ifindex), .mac = key.mac});
+      netlink_.remove_fdb_entry({.ifindex = static_cast<int>(slot.tunnel_ifindex),
+                                 .mac = key.mac,
+                                 .vlan = bridge::find_network_vlan(steering_, key.vni)});
     } catch (const std::runtime_error& error) {
       // The entry has gone with the VXLAN device.
       spdlog::debug("{}", error.what());
