@@ -334,10 +334,20 @@ void PortBinder::remove_unchecked_entries(std::span<const Link> links) {
     if (!new_ifindexes_.contains(port.ifindex) || steering_.get_owner() != kOwnerDaemon) {
       continue;
     }
+    std::vector<uint64_t> removed_macs;
     for (const FdbEntry& entry : netlink_.list_fdb_entries(port.ifindex)) {
       // The entry for the guest's own address can still show its arrival.
       if (entry.kind == FdbEntry::Kind::kLearned && !is_assigned_address(port, entry.mac)) {
         remove_entry_if_present(netlink_, entry.ifindex, entry.mac, entry.vlan);
+        removed_macs.push_back(entry.mac);
+      }
+    }
+    // The ingress program has not seen those frames, which wait until the port is identified.
+    if (const auto index = slot_by_ifindex_.find(port.ifindex);
+        removed_macs.size() == 1 && index != slot_by_ifindex_.end() && index->second != 0) {
+      if (SteeringSlot& slot = steering_.get_slots()[index->second]; slot.mac == 0) {
+        uint64_t no_claim = 0;
+        std::atomic_ref(slot.claimed_mac).compare_exchange_strong(no_claim, removed_macs.front());
       }
     }
   }

@@ -185,6 +185,7 @@ void Steering::remove_classifier(Netlink& netlink) {
       detach_program(link.ifindex, kEgressSite);
       detach_program(link.ifindex, kHandBackSite);
       detach_program(link.ifindex, kQueueSite);
+      detach_program(link.ifindex, kOrphanSite);
     }
   }
   remove_detour_entries(netlink);

@@ -32,6 +32,7 @@ inline constexpr ProgramSite kEgressSite = {"overlay_egress", true, 0x4f57};
 inline constexpr ProgramSite kHandBackSite = {"overlay_copies", true, 0x4f58};
 /// See fast_path/transmit_queues.h.
 inline constexpr ProgramSite kQueueSite = {"overlay_queue", true, 0x4f59};
+inline constexpr ProgramSite kOrphanSite = {"overlay_orphan", true, 0x4f5a};
 /// Of all these on the clsact hook.
 inline constexpr uint32_t kFilterPriority = 1;
 

@@ -1,6 +1,5 @@
 """What a host's report, and a guest's source address, can and cannot obtain."""
 
-import json
 import signal
 
 from harness import Layout, LinuxGuest, TapGuest, TcpStream, wait_until
@@ -61,12 +60,22 @@ def test_tags_come_only_from_the_operator_or_with_permission(fleet):
     assert find_vm(fleet, first.mac)["tags"] == [3]
 
 
-def announce_on_attached_port(guest):
-    """An adopted host drops the frames of a port that overlayd has not seen yet."""
-    if guest.host.daemon is not None:
-        wait_until(lambda: f"port {guest.port} " in json.dumps(guest.host.get_status()),
-                   f"overlayd has seen {guest.port}")
+def test_frame_before_the_port_is_attached_identifies_it(fleet):
+    [host] = create_reporting_hosts(fleet, 1, adopted_count=1,
+                                    layout=Layout(has_libvirt_addresses=False))
+    neighbor = TapGuest(host)
+    neighbor.announce_address()
+    wait_for_vm(fleet, neighbor.mac)
+    # The agent could otherwise read the bridge's entry before overlayd removes it.
+    for process in (host.agent, host.daemon):
+        process.send_signal(signal.SIGSTOP)
+    guest = TapGuest(host)
     guest.announce_address()
+    host.daemon.send_signal(signal.SIGCONT)
+    wait_until(lambda: guest.mac not in host.run_shell("bridge fdb show dynamic"),
+               f"overlayd has attached {guest.port}")
+    host.agent.send_signal(signal.SIGCONT)
+    wait_for_vm(fleet, guest.mac, host=host.name)
 
 
 def test_source_address_does_not_give_a_guest_another_vm(fleet):
@@ -78,13 +87,13 @@ def test_source_address_does_not_give_a_guest_another_vm(fleet):
     fleet.run_overlayctl("vm", "add", "stopped", "--network=shop", "--host=h1", f"--mac={mac}",
                          "--port=adopted", "--interface=tap-stopped", "--tags=7", "--wait")
     for host in hosts:
-        announce_on_attached_port(TapGuest(host, mac=mac))
+        TapGuest(host, mac=mac).announce_address()
         wait_for_refusal(host, "only its guest's source address says that it is vm 'stopped'")
     assert wait_for_vm(fleet, mac, host="h1")["interface"] == "tap-stopped"
 
     # Nor does a guest get the tags of a VM whose address it has taken in advance.
     early = TapGuest(hosts[1])
-    announce_on_attached_port(early)
+    early.announce_address()
     wait_for_vm(fleet, early.mac, tags=[1])
     refusal = fleet.run_overlayctl("vm", "add", "late", "--network=shop", "--host=h2",
                                    f"--mac={early.mac}", "--port=adopted", "--tags=7", check=False)

@@ -2,10 +2,12 @@
 
 import json
 import re
+import socket
 
-from harness import DatagramStream, LinuxGuest, SwitchedUnderlay, TcpStream
+from harness import DatagramStream, LinuxGuest, SwitchedUnderlay, TcpStream, wait_until
 from path_checks import (adopt_host, assert_clean, assert_fast_path, create_adopted_pair,
-                         sample_counters, set_stage, start_capture, wait_for_port_path)
+                         sample_counters, serialize_links, set_stage, start_capture,
+                         wait_for_port_path)
 
 TAG_OPTION = "0000000700000009"
 
@@ -60,13 +62,6 @@ def test_geneve_device_and_tshark_decode_the_packets(fleet):
     assert_clean(*streams)
 
 
-def serialize_reception(namespace, device, cpu):
-    """A veth pair queues each packet on the sending CPU, so unlike a wire it can reorder them."""
-    namespace.run_command(
-        "ip", "netns", "exec", namespace.name, "sh", "-ec",
-        f"echo {1 << cpu} | tee /sys/class/net/{device}/queues/rx-*/rps_cpus")
-
-
 class BondedUnderlay(SwitchedUnderlay):
     """Each host has its address on a VLAN of a bond, whose NIC has four queues and XPS."""
 
@@ -77,7 +72,7 @@ class BondedUnderlay(SwitchedUnderlay):
             ip link add {name} mtu {self.mtu} {queues} up type veth \
                 peer eth0 mtu {self.mtu} {queues} netns {host.name}
             ip link add {name}.7 link {name} up master switch type vlan id 7""")
-        serialize_reception(self, name, 0)
+        self.set_receive_cpu(name, 0)
         host.run_shell(f"""
             ip link add bond0 mtu {self.mtu} up type bond mode active-backup
             ip link set eth0 master bond0
@@ -91,7 +86,7 @@ class BondedUnderlay(SwitchedUnderlay):
 def test_both_paths_leave_through_one_queue(fleet):
     first, second = (LinuxGuest(host) for host in fleet.create_hosts(2, underlay=BondedUnderlay))
     fleet.apply_inventory()
-    serialize_reception(first.host, first.port, 1)
+    first.host.set_receive_cpu(first.port, 1)
     stream = DatagramStream(first, second, 200, frame_size=1400)
     host = first.host
     adopt_host(host)
@@ -117,3 +112,34 @@ def test_both_paths_leave_through_one_queue(fleet):
     host.hand_back()
     assert host.run_shell("tc filter show dev eth0 egress") == ""
     assert_clean(stream)
+
+
+def test_fq_keeps_the_order_of_punted_frames(fleet):
+    first, second = (LinuxGuest(host) for host in fleet.create_hosts(2))
+    fleet.apply_inventory()
+    serialize_links(first, second)
+    host = first.host
+    host.run_shell("tc qdisc add dev eth0 root handle 1: tbf rate 1mbit burst 3000 limit 1000000; "
+                   "tc qdisc add dev eth0 parent 1:1 fq")
+    adopt_host(host)
+    with second.enter_namespace():
+        server = socket.socket(type=socket.SOCK_DGRAM)
+    with first.enter_namespace():
+        client = socket.socket(type=socket.SOCK_DGRAM)
+    with server, client:
+        server.bind((second.ipv4, 0))
+        server.settimeout(30)
+        client.connect(server.getsockname())
+
+        def is_sent_by_kernel():
+            start_count = host.get_status()["counters"].get("kernel_sent", 0)
+            client.send(b"probe")
+            server.recv(100)
+            return host.get_status()["counters"].get("kernel_sent", 0) > start_count
+
+        wait_until(is_sent_by_kernel, "the flow has a route", 60)
+        # The fragments are punted while the earlier datagrams wait in the qdisc.
+        sizes = [1000] * 40 + [3000] + [1000] * 10
+        for number, size in enumerate(sizes):
+            client.send(bytes([number]) * size)
+        assert [server.recv(4000)[0] for _ in sizes] == list(range(len(sizes)))

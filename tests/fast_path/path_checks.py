@@ -1,5 +1,6 @@
 """Checks on the paths that an adopted host selects, and that its frames take."""
 
+import itertools
 import os
 import subprocess
 from collections import Counter
@@ -16,6 +17,17 @@ KERNEL_COUNTERS = {"sent": "kernel_sent", "received": "kernel_delivered"}
 def adopt_host(host, *arguments, **options):
     has_tcx = tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 6)
     host.take_over(*arguments, *([] if has_tcx else ["--clsact"]), **options)
+
+
+def serialize_links(*guests):
+    """Makes each veth pair between the guests FIFO, like a wire or a TAP device. By default it has
+    a queue for each sending CPU, and overlayd sends from another CPU than the guest."""
+    cpus = itertools.cycle(sorted(os.sched_getaffinity(0)))
+    for guest in guests:
+        host = guest.host
+        for namespace, device in ((guest, "nic*"), (host, guest.port), (host, "eth0"),
+                                  (host.fleet.underlay, f"{host.name}-eth0")):
+            namespace.set_receive_cpu(device, next(cpus))
 
 
 def create_adopted_pair(fleet, **options):

@@ -7,7 +7,8 @@ from harness.namespace import BIN_DIRECTORY
 
 DIRECTORY = Path(__file__).resolve().parent
 VERIFIER_TEST = BIN_DIRECTORY.parent / "tests/bin/verifier_test"
-MODULES = ("geneve", "bonding", "8021q", "act_skbedit", "sch_fq_codel", "xfrm_user")
+MODULES = ("geneve", "bonding", "8021q", "act_skbedit", "sch_fq", "sch_fq_codel", "sch_tbf",
+           "xfrm_user")
 
 
 def run_tests(version, name):

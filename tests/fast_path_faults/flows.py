@@ -14,7 +14,7 @@ import zlib
 from dataclasses import dataclass, field
 
 from harness import poll_until, wait_until
-from harness.guest import SO_RCVBUFFORCE
+from harness.guest import SO_RCVBUFFORCE, parse_mac
 
 # The datagram's number, and its stream's identifier.
 HEADER = struct.Struct("!I8s")
@@ -284,3 +284,22 @@ class Sniffer:
             while True:
                 self._frames.append(self._socket.recv(256))
         return sum(content in frame for frame in self._frames)
+
+    def find_frame(self, content):
+        """Returns the index of the first frame with `content` that count_frames() has read."""
+        return next(index for index, frame in enumerate(self._frames) if content in frame)
+
+
+def compute_checksum(data):
+    total = int.from_bytes(data + bytes(len(data) % 2), "big") % 0xFFFF
+    return struct.pack("!H", (0xFFFF - total) % 0xFFFF)
+
+
+def build_tcp_segment(sender, receiver, sequence_number, payload):
+    """Returns a frame with only the ACK flag, which GRO may hold."""
+    addresses = socket.inet_aton(sender.ipv4) + socket.inet_aton(receiver.ipv4)
+    tcp = struct.pack("!HHIIBBH4x", 7000, 7000, sequence_number, 1, 5 << 4, 0x10, 1000) + payload
+    checksum = compute_checksum(addresses + struct.pack("!HH", socket.IPPROTO_TCP, len(tcp)) + tcp)
+    ip = struct.pack("!BxHHHBB", 0x45, 20 + len(tcp), 0, 0x4000, 64, socket.IPPROTO_TCP)
+    return (parse_mac(receiver.mac) + parse_mac(sender.mac) + b"\x08\x00" + ip
+            + compute_checksum(ip + addresses) + addresses + tcp[:16] + checksum + tcp[18:])

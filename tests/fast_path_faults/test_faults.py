@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from flows import MIXED_SIZES, pause_flows
+from flows import MIXED_SIZES, Sniffer, build_tcp_segment, pause_flows
 from harness import LinuxGuest, TcpStream, run_command, wait_until
 from harness.guest import parse_mac
 from trial import WireUnderlay, create_twin, set_receive_cpu, set_static_neighbors
@@ -93,6 +93,26 @@ def test_pause_and_handover_lose_nothing(trial, stage):
         trial.log_step("handover")
         host.hand_over()
     trial.wait_for_fast_path(min_share=0.5)
+    trial.check_traffic()
+
+
+@STAGES
+def test_long_restart_of_the_receiver_repeats_no_frame(trial, stage):
+    first, second = trial.create_pair(stage)
+    set_static_neighbors(first, second)
+    flows = trial.start_flows(first, second)
+    # The broadcasts wait in the socket, while the kernel delivers their paths' later frames.
+    trial.start_flows(first, second, rate=400, port=6000, flow_count=16,
+                      addresses=("10.100.0.255", "ff02::1"))
+    for _ in range(2):
+        flows.wait_for_sent(4000)
+        trial.log_step("stop")
+        with pause_flows(trial.flows):
+            second.host.stop_daemon()
+        flows.wait_for_sent(5500)
+        trial.log_step("start")
+        second.host.start_daemon()
+        trial.wait_for_progress()
     trial.check_traffic()
 
 
@@ -406,6 +426,55 @@ def test_gro_keeps_the_order_of_a_punted_frame_and_the_next(trial):
     flows.wait_for_sent(20000)
     trial.wait_for_fast_path(first.host, directions=["sent"], min_share=0.3)
     trial.check_traffic()
+
+
+def test_small_segment_does_not_overtake_one_that_stays_in_the_vxlan_device(trial):
+    first, second = (LinuxGuest(host) for host in trial.create_hosts(2))
+    trial.fleet.apply_inventory()
+    host = second.host
+    trial.adopt_fleet("legacy", host)
+    set_static_neighbors(first, second)
+    set_receive_cpu(host, "eth0")
+    # Only the other direction has traffic, so nothing flushes the device's GRO list.
+    flows = trial.start_flows(second, first)
+    sniffer = Sniffer(second)
+
+    def is_delivered_by_kernel():
+        start_count = host.get_status()["counters"].get("kernel_delivered", 0)
+        first.wait_for_ping(second.ipv4)
+        return host.get_status()["counters"].get("kernel_delivered", 0) > start_count
+
+    wait_until(is_delivered_by_kernel, "the guest's flow group is on the fast path")
+    # This stands in for a CPU that stalls for several periods.
+    run_command("ip", "netns", "exec", host.name, "sh", "-c",
+                f"echo 1500000000 > /sys/class/net/{host.get_vxlan_name(100)}/gro_flush_timeout")
+    with first.enter_namespace(), socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as handle:
+        handle.sendto(build_tcp_segment(first, second, 0, b"early" * 200), ("eth0", 0))
+        flows.wait_for_sent(800)
+        handle.sendto(build_tcp_segment(first, second, 5000, b"later"), ("eth0", 0))
+    wait_until(lambda: sniffer.count_frames(b"early") and sniffer.count_frames(b"later"),
+               "both segments have arrived")
+    assert sniffer.find_frame(b"early") < sniffer.find_frame(b"later")
+    trial.check_traffic()
+
+
+@STAGES
+def test_dead_path_does_not_stall_bulk_tcp(trial, stage):
+    first, second = trial.create_pair(stage)
+    set_static_neighbors(first, second)
+    # These flows share the lanes of the connections, and show how long those stall.
+    flows = trial.start_flows(first, second, flow_count=64)
+    second.start_process("iperf", "iperf3", "--server")
+    wait_until(lambda: "5201" in second.run_shell("ss -ltn"), "iperf3 listens")
+    first.start_process("iperf", "iperf3", "--client", second.ipv4, "-P6", "-t60", "-b400M")
+    flows.wait_for_sent(4000)
+    trial.wait_for_fast_path(first.host, directions=["sent"])
+    start_time = trial.log_step("8 of 16 source ports are dead")
+    trial.fleet.underlay.add_fault(f"ip saddr 192.0.2.1 {TUNNEL_PACKETS} udp sport & 1 == 0")
+    flows.wait_for_sent(6000)
+    [record] = trial.check_traffic()
+    assert max(arrival_time - record.sent[number][0] for number, arrival_time in record.arrivals
+               if arrival_time > start_time) < 1.5
 
 
 def test_receiver_restart_keeps_punted_frames(trial):

@@ -6,7 +6,7 @@ import time
 from collections import Counter
 
 from flows import CPUS, Flows
-from harness import LinuxGuest, RoutedUnderlay, TcpStream, poll_until, run_command
+from harness import LinuxGuest, RoutedUnderlay, TcpStream, poll_until
 
 # It drops nothing that a test sends, but needs the bridge.
 BRIDGE_FILTER = ("nft 'add table bridge keep; add chain bridge keep c { type filter hook forward "
@@ -29,12 +29,7 @@ def set_static_neighbors(*guests):
 
 
 def set_receive_cpu(namespace, device_pattern):
-    """Makes veth pairs FIFO like a wire or a TAP device. By default they have a queue per CPU."""
-    cpu = next(CPUS)
-    mask = f"{1 << cpu % 32:x}" + ",0" * (cpu // 32)
-    run_command("ip", "netns", "exec", namespace.name, "sh", "-ec",
-                f"for path in /sys/class/net/{device_pattern}/queues/rx-*/rps_cpus; "
-                f"do grep -q [1-9a-f] $path || echo {mask} > $path; done")
+    namespace.set_receive_cpu(device_pattern, next(CPUS))
 
 
 class WireUnderlay(RoutedUnderlay):

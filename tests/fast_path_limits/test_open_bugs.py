@@ -67,7 +67,6 @@ def drop_source_port(underlay, host):
     }}""")
 
 
-@mark_open_bug("the lane has no copies of its frames, so it waits 2 s for the dead path")
 def test_dead_path_does_not_stall_a_fast_lane(fleet):
     sender, receiver = create_adopted_pair(fleet)
     stream = BurstStream(sender, receiver)
@@ -118,7 +117,6 @@ def test_silent_guest_without_libvirt_does_not_block_a_take_over(fleet):
     assert result.returncode == 0, result.stderr
 
 
-@mark_open_bug("overlayd reads no rule of ip6tables-legacy, so any table counts as a filter")
 def test_empty_ip6tables_legacy_table_keeps_the_bypass(fleet):
     hosts = fleet.create_hosts(2)
     for host in hosts:

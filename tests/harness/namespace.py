@@ -71,6 +71,13 @@ class Namespace:
         self._processes.append(process)
         return process
 
+    def set_receive_cpu(self, device_pattern, cpu):
+        """Makes veth pairs FIFO like a wire or a TAP device. They have a queue per CPU."""
+        mask = f"{1 << cpu % 32:x}" + ",0" * (cpu // 32)
+        run_command("ip", "netns", "exec", self.name, "sh", "-ec",
+                    f"for path in /sys/class/net/{device_pattern}/queues/rx-*/rps_cpus; "
+                    f"do grep -q [1-9a-f] $path || echo {mask} > $path; done")
+
     def get_log_path(self, log_name):
         return self.fleet.directory / f"{self.name}-{log_name}.log"
 

@@ -31,11 +31,13 @@ class PuntTrackerTest : public testing::Test, Clock, Uplink, EngineObserver {
     const std::vector packets(kBatchSize, InboundPacket{payload, 1, 1, wire::kVxlan, 0, ttl});
     for (int batch = 0; batch < batch_count; ++batch) {
       group_.punted_counts[0] += arrival_count;
+      context_.now += batch_duration_;
       tracker_.begin_batch(packets);
       tracker_.finish_batch();
     }
   }
 
+  protocol::Duration batch_duration_ = std::chrono::milliseconds(5);
   double queue_usage_ = 0;
   bool is_backlog_read_ = false;
   Context context_{{.codecs = wire::make_codec_table(&wire::kVxlanCodec, nullptr)}, *this};
@@ -65,11 +67,11 @@ class PuntTrackerTest : public testing::Test, Clock, Uplink, EngineObserver {
 TEST_F(PuntTrackerTest, StandingTcpBacklogIsDroppedUntilItIsDelivered) {
   group_.punted_counts[0] = 10 * kBatchSize;
   deliver_batches(30, kBatchSize, wire::kProtocolTcp);
-  EXPECT_EQ(group_.is_overloaded, 1);
+  EXPECT_EQ(group_.overload, Overload::kTcp);
   deliver_batches(9, 0, wire::kProtocolTcp);
-  EXPECT_EQ(group_.is_overloaded, 1);
+  EXPECT_EQ(group_.overload, Overload::kTcp);
   deliver_batches(1, 0, wire::kProtocolTcp);
-  EXPECT_EQ(group_.is_overloaded, 0);
+  EXPECT_EQ(group_.overload, Overload::kNone);
 }
 
 TEST_F(PuntTrackerTest, CountOfDroppedPacketsDoesNotProlongTheOverload) {
@@ -77,28 +79,36 @@ TEST_F(PuntTrackerTest, CountOfDroppedPacketsDoesNotProlongTheOverload) {
   deliver_batches(30, kBatchSize, wire::kProtocolTcp);
   is_backlog_read_ = true;
   tracker_.run_timers();
-  EXPECT_EQ(group_.is_overloaded, 0);
+  EXPECT_EQ(group_.overload, Overload::kNone);
+}
+
+TEST_F(PuntTrackerTest, BriefTcpBacklogIsNoOverload) {
+  group_.punted_counts[0] = 10 * kBatchSize;
+  batch_duration_ = std::chrono::microseconds(200);
+  deliver_batches(400, kBatchSize, wire::kProtocolTcp);
+  EXPECT_EQ(group_.overload, Overload::kNone);
 }
 
 TEST_F(PuntTrackerTest, ShrinkingBacklogIsNoOverload) {
   group_.punted_counts[0] = 1000 * kBatchSize;
   deliver_batches(200, kBatchSize * 3 / 4, wire::kProtocolTcp);
-  EXPECT_EQ(group_.is_overloaded, 0);
+  EXPECT_EQ(group_.overload, Overload::kNone);
 }
 
 TEST_F(PuntTrackerTest, FlowThatCannotTakeTheFastPathIsNoOverload) {
   group_.punted_counts[0] = 10 * kBatchSize;
   deliver_batches(200, kBatchSize, wire::kProtocolTcp, kFirstPuntTtl);
-  EXPECT_EQ(group_.is_overloaded, 0);
+  EXPECT_EQ(group_.overload, Overload::kNone);
 }
 
-TEST_F(PuntTrackerTest, UdpFirstUsesHalfOfTheReceiveQueue) {
+TEST_F(PuntTrackerTest, UdpIsDroppedOnlyOnceTheReceiveQueueIsFull) {
   group_.punted_counts[0] = 10 * kBatchSize;
+  queue_usage_ = 0.9;
   deliver_batches(200, kBatchSize, wire::kProtocolUdp);
-  EXPECT_EQ(group_.is_overloaded, 0);
-  queue_usage_ = 0.5;
+  EXPECT_EQ(group_.overload, Overload::kNone);
+  queue_usage_ = 0.95;
   deliver_batches(8, kBatchSize, wire::kProtocolUdp);
-  EXPECT_EQ(group_.is_overloaded, 1);
+  EXPECT_EQ(group_.overload, Overload::kAll);
 }
 
 TEST_F(PuntTrackerTest, QueuedFrameKeepsItsGroupBlockedAcrossAPeriod) {

@@ -5,8 +5,9 @@ import os
 import re
 import signal
 import struct
+from pathlib import Path
 
-from harness import FrameStream, LinuxGuest, TapGuest, TcpStream, wait_until
+from harness import FrameStream, LinuxGuest, TapGuest, TcpStream, run_command, wait_until
 from packets import (
     Injector, MARKER, build_frame, build_ipv4, build_udp, build_vxlan_header, get_counters,
     read_frames, wait_for_fast_path,
@@ -116,12 +117,34 @@ def test_flow_returns_to_the_kernel_after_a_punt_is_dropped(fleet):
     flow.wait_for_fast_path()
 
 
+def test_frames_wait_behind_a_punt_while_overlayd_is_killed(fleet):
+    host, flow, other_flow = create_flows(fleet, 100, 200, worker_count=2)
+    host.stop_daemon(signal.SIGKILL)
+    flow.send_frame()
+    flow.send_frame(is_punted=True)
+    for _ in range(300):
+        flow.send_frame()
+        other_flow.send_frame()
+    other_flow.wait_for_all_frames()
+    assert flow.read_numbers() == [0]
+    host.start_daemon()
+    flow.wait_for_all_frames()
+
+
+def kill_device_keeper(host):
+    for pid in run_command("ip", "netns", "pids", host.name).stdout.split():
+        if Path(f"/proc/{pid}/comm").read_text() == "overlay-devices\n":
+            os.kill(int(pid), signal.SIGKILL)
+    wait_until(lambda: ":14789" not in host.run_shell("ss -uln"), "overlayd's socket is closed")
+
+
 def test_frames_arrive_while_overlayd_is_killed_and_handed_over(fleet):
     host, flow = create_flows(fleet, 100)
     stream = FrameStream(flow.sender, flow.receiver, frames_per_second=2000)
     stream.wait_for_progress()
     host.stop_daemon(signal.SIGKILL)
-    # This punt is lost, and must not take the pair's later frames with it.
+    kill_device_keeper(host)
+    # No socket is open, so this punt is lost. It must not take the pair's later frames with it.
     flow.send_frame(is_punted=True)
     stream.wait_for_progress()
     host.start_daemon()

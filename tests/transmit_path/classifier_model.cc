@@ -79,8 +79,9 @@ void ClassifierModel::finish_frame() {
 void ClassifierModel::emit_packet() {
   count_packet(*route_, choice_, 1, frame_.size(), start_time_ns_);
   if (!choice_.get_terms().is_unleased) {
-    const size_t byte_count =
-        select_record_size(tables_.ring, *choice_.lane, frame_.size(), start_time_ns_);
+    const size_t byte_count = select_record_size(
+        tables_.ring, *choice_.lane, frame_.size(),
+        wire::find_transport_header(frame_).protocol == wire::kProtocolTcp, start_time_ns_);
     uint64_t position = 0;
     PacketRecord& record = reserve_record(tables_.ring, byte_count, position);
     record = {.sent_at_ns = start_time_ns_,

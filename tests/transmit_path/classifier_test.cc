@@ -21,7 +21,7 @@ constexpr wire::MacAddress kGuestMac = 0x020000000001;
 constexpr wire::MacAddress kRemoteMac = 0x020000000002;
 constexpr uint8_t kExpeditedForwarding = 46;
 
-enum class Verdict : uint8_t { kSent, kPunted, kBridged, kDropped };
+enum class Verdict : uint8_t { kSent, kPunted, kPuntedWithoutBlocking, kBridged, kDropped };
 
 struct PacketCase {
   std::string description;
@@ -60,8 +60,8 @@ std::vector<PacketCase> list_cases(size_t max_payload_size) {
       {"an IPv6 extension header", make_ipv6(64, {.next_header = 60}), kPunted},
       {"a truncated IPv6 packet",
        PacketBuilder(64).add_udp().add_ipv6().add_ethernet().resize(58).build(), kPunted},
-      {"a VLAN tag", make_udp().add_vlan(5).add_ethernet().build(), kPunted},
-      {"ARP", PacketBuilder(46).add_ethernet().build(), kPunted},
+      {"a VLAN tag", make_udp().add_vlan(5).add_ethernet().build(), kPuntedWithoutBlocking},
+      {"ARP", PacketBuilder(46).add_ethernet().build(), kPuntedWithoutBlocking},
       {"a broadcast", make_udp().add_ethernet(wire::kBroadcastMac).build(), kBridged},
       {"an unknown destination", make_udp().add_ethernet(0x020000000099).build(), kBridged},
       {"another source", make_udp().add_ethernet(kRemoteMac, 0x020000000099).build(), kDropped},
@@ -137,6 +137,9 @@ class ClassifierTest : public ::testing::TestWithParam<PathCase> {
   /// Replaces `packet` with the classifier's output.
   Verdict run_classifier(Buffer& packet) {
     Buffer output(2000);
+    // The relay does not exist, so a punt that leaves its route open is counted here.
+    const uint64_t& no_port_count = steering.get_state().drop_counts[bridge::kNoPort];
+    const uint64_t earlier_count = no_port_count;
     bpf_test_run_opts options = {.sz = sizeof(options),
                                  .data_in = packet.data(),
                                  .data_out = output.data(),
@@ -147,7 +150,9 @@ class ClassifierTest : public ::testing::TestWithParam<PathCase> {
     output.resize(options.data_size_out);
     packet = output;
     if (options.retval == TC_ACT_SHOT) {
-      return datapath::is_blocked(get_route_state()) ? Verdict::kPunted : Verdict::kDropped;
+      return datapath::is_blocked(get_route_state()) ? Verdict::kPunted
+             : no_port_count != earlier_count        ? Verdict::kPuntedWithoutBlocking
+                                                     : Verdict::kDropped;
     }
     return options.retval == TC_ACT_REDIRECT ? Verdict::kSent : Verdict::kBridged;
   }

@@ -475,15 +475,17 @@ TEST_F(RingTest, OnlyLanesBelowTheRateKeepCopies) {
   ring.byte_cost_ns = datapath::PacketRing::kMinByteCostNs;
   datapath::TransmitLane lane = {};
   int64_t now_ns = 0;
-  const auto count_copies = [&](int64_t interval_ns) {
+  const auto count_copies = [&](int64_t interval_ns, bool is_tcp = true) {
     int copy_count = 0;
     for (int count = 0; count < 1000; ++count, now_ns += interval_ns) {
-      copy_count += select_record_size(ring, lane, 64'000, now_ns) == 64'000 ? 1 : 0;
+      copy_count += select_record_size(ring, lane, 64'000, is_tcp, now_ns) == 64'000 ? 1 : 0;
     }
     return copy_count;
   };
   EXPECT_EQ(count_copies(4'000'000), 1000);
   EXPECT_LT(count_copies(50'000), 5);
+  EXPECT_EQ(count_copies(400'000, /*is_tcp=*/false), 1000);
+  EXPECT_LT(count_copies(50'000, /*is_tcp=*/false), 50);
   EXPECT_GT(count_copies(4'000'000), 980);
 }
 

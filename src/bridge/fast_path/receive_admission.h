@@ -156,7 +156,7 @@ inline uint32_t find_open_slot(datapath::ReceivePort& port, const datapath::Endp
 /// True if neither the IP stack nor the VXLAN device would do anything for the parsed `frame`, and
 /// they have none of its group that it could overtake.
 inline bool may_skip_stack(__sk_buff* skb, const TunnelPacket& packet, const InnerFrame& frame,
-                           const datapath::FlowGroup& group) {
+                           const datapath::FlowGroup& group, uint64_t now_ns) {
   constexpr uint32_t kPacketForHost = 0;
   // Larger TCP segments gain more from GRO.
   constexpr uint32_t kMaxTcpFrameSize = 512;
@@ -164,7 +164,8 @@ inline bool may_skip_stack(__sk_buff* skb, const TunnelPacket& packet, const Inn
   if (skb->gso_size != 0 || skb->pkt_type != kPacketForHost || skb->vlan_present != 0 ||
       packet.is_fragment() || packet.has_ip_options() || !packet.has_valid_ip_checksum() ||
       (ecn != kNotEct && ecn != (frame.traffic_class & kEcnMask)) ||
-      load_once(reinterpret_cast<const uint64_t&>(group.admitted_counts)) != 0) {
+      load_once(reinterpret_cast<const uint64_t&>(group.admitted_counts)) != 0 ||
+      now_ns < load_once(group.stack_until_ns)) {
     return false;
   }
   if (frame.protocol == kProtocolTcp) {
@@ -230,7 +231,9 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
     group.punted_counts = {};
   }
   if (slot_index == 0 || has_outstanding_punts(group)) {
-    if (slot_index != 0 && load_once(group.is_overloaded) != 0) {
+    if (slot_index != 0 &&
+        load_once(group.overload) >= (frame.protocol == kProtocolTcp ? datapath::Overload::kTcp
+                                                                     : datapath::Overload::kAll)) {
       count_for_port(port, datapath::kKernelOverloadDrops, frame.segment_count);
       return kDrop;
     }
@@ -240,7 +243,7 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
   }
   record_last_packet(skb, packet, frame, is_parsed, now_ns);
   if (mode == kReceiveDirect && is_parsed && get_port_mode(slot_index) == kBypassPath &&
-      may_skip_stack(skb, packet, frame, group)) {
+      may_skip_stack(skb, packet, frame, group, now_ns)) {
     if (!decapsulate_packet(skb, packet, frame)) {
       return kDrop;
     }

@@ -111,9 +111,14 @@ inline int punt_frame(__sk_buff* skb, State& state, uint32_t vni, const Addresse
   if (tables == nullptr || relay_ifindex == 0) {
     return count_drop(state, kNoPort);
   }
+  // The classifier sends no frame of such a flow, so none can overtake this one.
+  if (skb->vlan_present != 0 || (skb->protocol != swap_big_endian(kEtherTypeIpv4) &&
+                                 skb->protocol != swap_big_endian(kEtherTypeIpv6))) {
+    return send_clone(skb, relay_ifindex) == 0 ? kDrop : count_drop(state, kNoPort);
+  }
   const auto key = datapath::make_route_key(vni, addresses.source, addresses.destination);
   datapath::RouteBucket& bucket = get_bucket(*tables, key);
-  // While overlayd is down, the relay drops the frame unless the next process has opened it. No
+  // While overlayd is down, the relay drops the frame unless the device keeper has it open. No
   // frame can overtake a dropped one, so the route then stays open.
   const bool is_daemon_down = find_hold_device(kNewPortHoldDevice) == 0;
   if (is_daemon_down && send_clone(skb, relay_ifindex) != 0) {

@@ -66,8 +66,10 @@ inline void record_packet(const __sk_buff* skb, datapath::PacketRing& ring,
                           const datapath::LaneChoice& choice, const InnerFrame& frame, uint32_t vni,
                           uint16_t source_port, int64_t now_ns) {
   const datapath::LaneTerms terms = choice.get_terms();
-  const uint64_t byte_count = check_size(select_record_size(ring, *choice.lane, skb->len, now_ns),
-                                         datapath::PacketRing::kMaxByteCount);
+  const uint64_t byte_count =
+      check_size(select_record_size(ring, *choice.lane, skb->len,
+                                    frame.protocol == wire::kProtocolTcp, now_ns),
+                 datapath::PacketRing::kMaxByteCount);
   if (byte_count == 0) {
     return;
   }

@@ -23,6 +23,8 @@ namespace overlay::bridge {
 namespace {
 
 constexpr std::chrono::seconds kRetryInterval(60);
+/// These select a flow by the packet's hash or socket.
+constexpr std::array<std::string_view, 4> kHashingQdiscs = {"fq_codel", "fq", "fq_pie", "cake"};
 constexpr size_t kHoldCapacityBytes = size_t{128} << 20;
 
 void put_queue_action(nl_msg* message, uint32_t queue_count) {
@@ -108,11 +110,15 @@ void TransmitQueues::prepare_nic(const Link& link) {
     throw std::runtime_error(fmt::format("its {} qdisc selects them", link.root_qdisc));
   }
   const uint32_t queue_count = queue_counts_[link.ifindex] = get_transmit_queue_count(link);
-  if (queue_count == 1 && link.root_qdisc != "fq_codel") {
+  const std::vector<std::string> qdiscs = netlink_.list_qdiscs(link.ifindex);
+  if (queue_count == 1 && std::ranges::find_first_of(qdiscs, kHashingQdiscs) == qdiscs.end()) {
     return;
   }
+  const bool has_fq = std::ranges::count(qdiscs, "fq") != 0;
   Nic& nic = nics_[link.ifindex];
-  if (nic.queue_count == queue_count && find_program(link.ifindex, kQueueSite)) {
+  if (nic.queue_count == queue_count && nic.has_orphan_filter == has_fq &&
+      find_program(link.ifindex, kQueueSite) &&
+      (!has_fq || find_program(link.ifindex, kOrphanSite))) {
     return;
   }
   if (has_packet_hold(steering_)) {
@@ -120,8 +126,8 @@ void TransmitQueues::prepare_nic(const Link& link) {
   }
   if (const auto now = std::chrono::steady_clock::now(); now >= nic.retry_time) {
     try {
-      add_filter(link, queue_count);
-      nic = {.queue_count = queue_count};
+      add_filter(link, queue_count, has_fq);
+      nic = {.queue_count = queue_count, .has_orphan_filter = has_fq};
       return;
     } catch (const std::runtime_error& error) {
       nic = {.retry_time = now + kRetryInterval, .error = error.what()};
@@ -130,14 +136,14 @@ void TransmitQueues::prepare_nic(const Link& link) {
   throw std::runtime_error(nic.error);
 }
 
-void TransmitQueues::add_filter(const Link& link, uint32_t queue_count) {
+void TransmitQueues::add_filter(const Link& link, uint32_t queue_count, bool has_fq) {
   // That qdisc would accept the filter and run it on ingress.
   if (std::ranges::count(netlink_.list_qdiscs(link.ifindex), "ingress") != 0) {
     throw std::runtime_error("its ingress qdisc excludes egress filters; replace it with clsact");
   }
-  const common::FileDescriptor program =
-      BpfObject({queue_hash_object_begin, queue_hash_object_end}, {}, "load the queue filter")
-          .open_program(std::string(kQueueSite.program_name));
+  const BpfObject object({queue_hash_object_begin, queue_hash_object_end}, {},
+                         "load the queue filter");
+  const common::FileDescriptor program = object.open_program(std::string(kQueueSite.program_name));
   {
     const Destinations destinations(steering_);
     PacketHold hold(netlink_, steering_, destinations, kHoldCapacityBytes);
@@ -157,6 +163,12 @@ void TransmitQueues::add_filter(const Link& link, uint32_t queue_count) {
   // nl_send_sync() frees the message.
   io::check_netlink_result(nl_send_sync(io::open_netlink_socket(NETLINK_ROUTE).get(), message),
                            "add a tc filter with the action skbedit (needs Linux 5.19)");
+  if (has_fq) {
+    attach_program(object.open_program(std::string(kOrphanSite.program_name)).get(), link.ifindex,
+                   kOrphanSite, HookType::kClsact);
+  } else {
+    detach_program(link.ifindex, kOrphanSite);
+  }
 }
 
 }  // namespace overlay::bridge

@@ -1,7 +1,7 @@
 // Makes a lane's packets take one queue of a NIC, so that they keep their order when a flow changes
 // between the classifier and overlayd. Linux would select the queue by the sending CPU (XPS) or by
 // the socket, and fq_codel by the socket's or the guest's hash. Only tc's skbedit action overrides
-// XPS, so each such NIC gets a clsact qdisc and an egress filter.
+// XPS, so each such NIC gets a clsact qdisc and an egress filter. One with fq gets a second filter.
 #pragma once
 
 #include <chrono>
@@ -29,6 +29,7 @@ class TransmitQueues {
   struct Nic {
     /// Of the filter that this process has added, or 0.
     uint32_t queue_count = 0;
+    bool has_orphan_filter = false;
     /// An attempt can delay the NIC's packets, so one that has failed is not repeated before this.
     std::chrono::steady_clock::time_point retry_time;
     std::string error;
@@ -37,7 +38,7 @@ class TransmitQueues {
   std::optional<std::string> add_filters(std::span<const Link> links, const Link& device);
   /// These throw std::runtime_error.
   void prepare_nic(const Link& link);
-  void add_filter(const Link& link, uint32_t queue_count);
+  void add_filter(const Link& link, uint32_t queue_count, bool has_fq);
 
   Steering& steering_;
   Netlink& netlink_;

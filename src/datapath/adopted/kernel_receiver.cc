@@ -52,7 +52,7 @@ void KernelReceiver::set_maps(std::shared_ptr<ReceiveMaps> maps) {
         std::make_unique<ReceivePublisher>(context, pipeline_.tables, pipeline_.responder, *maps_);
     publisher_->visit_ports([](ReceivePort& port) {
       for (FlowGroup& group : port.groups) {
-        std::atomic_ref(group.is_overloaded).store(0);
+        std::atomic_ref(group.overload).store(Overload::kNone);
       }
     });
     // An earlier process may have left counts.
@@ -169,9 +169,13 @@ void KernelReceiver::advance_period() {
 void KernelReceiver::expire_period() {
   ReceiveTables& tables = *maps_->tables;
   const uint32_t parity = std::atomic_ref(tables.oldest_period).exchange(tables.period) % 2;
+  const protocol::Time stack_end_time = pipeline_.context.now + protocol::kMaxPacketLifetime;
   publisher_->visit_ports([&](ReceivePort& port) {
     for (FlowGroup& group : port.groups) {
       std::atomic_ref(group.punted_counts[parity]).store(0, std::memory_order_release);
+      if (std::atomic_ref(group.admitted_counts[parity]).load() > 0) {
+        std::atomic_ref(group.stack_until_ns).store(stack_end_time.time_since_epoch().count());
+      }
       std::atomic_ref(group.admitted_counts[parity]).store(0, std::memory_order_release);
     }
   });

@@ -15,8 +15,11 @@ constexpr protocol::Duration kPollInterval = 1ms;
 constexpr size_t kMinOverloadSize = 256;
 constexpr uint32_t kWindowSize = 512;
 constexpr int kStagnantWindowCount = 3;
-/// Other protocols do not repair a drop, so they may first use this part of the receive queue.
-constexpr double kMaxQueueUsage = 0.5;
+/// The frames that a sender has held during an outage arrive as fast, but come to an end.
+constexpr protocol::Duration kMinStagnationDuration = 100ms;
+/// Other protocols do not repair a drop, so they are dropped only once the receive queue overflows.
+/// The worker sees this usage then, because it has just read a batch.
+constexpr double kMaxQueueUsage = 15.0 / 16;
 
 uint32_t get_punted_count(FlowGroup& group) {
   return std::atomic_ref(group.punted_counts[0]).load() +
@@ -146,16 +149,25 @@ void PuntTracker::check_overload(const Punts& punts, const ReceiveQueue& queue) 
     backlogs_.erase(punts.group);
     return;
   }
-  Backlog& backlog = backlogs_.try_emplace(punts.group, Backlog{size}).first->second;
+  const Backlog new_backlog = {.start_size = size, .stagnant_since = context_.now};
+  Backlog& backlog = backlogs_.try_emplace(punts.group, new_backlog).first->second;
   backlog.follower_count += punts.count;
   if (backlog.follower_count < kWindowSize) {
     return;
   }
   const bool is_stagnant = size + backlog.follower_count / 8 > backlog.start_size;
-  backlog = {size, 0, is_stagnant ? backlog.stagnant_window_count + 1 : 0};
-  if (backlog.stagnant_window_count >= kStagnantWindowCount && !overloads_.contains(punts.group) &&
-      (punts.is_tcp || uplink_.get_receive_queue_usage() >= kMaxQueueUsage)) {
-    std::atomic_ref(punts.group->is_overloaded).store(1);
+  backlog = is_stagnant
+                ? Backlog{size, 0, backlog.stagnant_window_count + 1, backlog.stagnant_since}
+                : new_backlog;
+  if (backlog.stagnant_window_count < kStagnantWindowCount) {
+    return;
+  }
+  const bool is_lasting = context_.now - backlog.stagnant_since >= kMinStagnationDuration;
+  const Overload overload = uplink_.get_receive_queue_usage() >= kMaxQueueUsage ? Overload::kAll
+                            : punts.is_tcp && is_lasting                        ? Overload::kTcp
+                                                                                : Overload::kNone;
+  if (const std::atomic_ref current(punts.group->overload); overload > current.load()) {
+    current.store(overload);
     overloads_[punts.group] = uplink_.mark_backlog();
     backlogs_.erase(punts.group);
   }
@@ -187,7 +199,7 @@ void PuntTracker::release_groups() {
          (hold != holds_.end() && !hold->second.queue->is_stalled))) {
       return false;
     }
-    std::atomic_ref(group->is_overloaded).store(0);
+    std::atomic_ref(group->overload).store(Overload::kNone);
     return true;
   });
 }

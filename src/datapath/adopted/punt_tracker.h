@@ -47,9 +47,11 @@ class PuntTracker {
   };
   /// The progress of a group with a long backlog, in windows of followers.
   struct Backlog {
-    size_t start_size;
+    size_t start_size = 0;
     uint32_t follower_count = 0;
     int stagnant_window_count = 0;
+    /// The start of the first of those windows.
+    protocol::Time stagnant_since;
   };
 
   void add_punt(const InboundPacket& packet);

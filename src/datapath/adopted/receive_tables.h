@@ -28,6 +28,8 @@ constexpr bool is_punt_ttl(uint8_t ttl) {
   return static_cast<uint8_t>(ttl - kFirstPuntTtl) < 2 * kPeriodModulus;
 }
 
+enum class Overload : uint32_t { kNone, kTcp, kAll };
+
 /// The unicast frames to one local VM from the sources that select_flow_group() maps together. The
 /// kernel and overlayd never both have frames of one group on their way.
 ///
@@ -39,8 +41,11 @@ struct alignas(32) FlowGroup {
   /// Passed to the VXLAN device, which has not yet given them to the bridge.
   std::array<int32_t, 2> admitted_counts;
   uint32_t last_punt_period;
-  /// The group outruns overlayd, so followers are dropped until its backlog is delivered.
-  uint32_t is_overloaded;
+  /// The group outruns overlayd, so these followers are dropped until its backlog is delivered.
+  Overload overload;
+  /// A period has expired with admitted packets, which may still be in the VXLAN device. Until this
+  /// time, later ones take the same way.
+  uint64_t stack_until_ns;
 };
 
 constexpr uint32_t select_flow_group(wire::MacAddress source) {

@@ -187,18 +187,21 @@ OVERLAY_SHARED_STEP void finish_punt(RouteBucket& bucket) {
   __sync_fetch_and_add(&bucket.punting_count, -1);
 }
 
-/// Returns how many bytes of an admitted packet to record. A dead path is fenced at once only if
-/// its frames can be sent again, but copies of bulk traffic cost more than that is worth. Two CPUs
+/// Returns how many bytes of an admitted packet to record. Only a frame with a copy is sent again
+/// after a fence, but copies of bulk traffic cost more than that is worth. Two CPUs
 /// can overwrite each other's charge, which only allows more copies.
 OVERLAY_SHARED_STEP uint64_t select_record_size(const PacketRing& ring, TransmitLane& lane,
-                                                uint64_t frame_size, int64_t now_ns) {
+                                                uint64_t frame_size, bool is_tcp, int64_t now_ns) {
   constexpr int64_t kBurstNs = 10'000'000;
   if (frame_size <= PacketRing::kHeadersSize) {
     return frame_size;
   }
-  const int64_t lead_ns = std::max<int64_t>(lane.copy_time_ns - now_ns, 0);
-  const auto cost_ns = static_cast<int64_t>(frame_size) * ring.byte_cost_ns;
-  lane.copy_time_ns = now_ns + std::min(lead_ns + cost_ns, 2 * kBurstNs);
+  int64_t& copy_time_ns = is_tcp ? lane.tcp_copy_time_ns : lane.copy_time_ns;
+  const int64_t lead_ns = std::max<int64_t>(copy_time_ns - now_ns, 0);
+  const uint64_t tcp_cost_ns = frame_size * ring.byte_cost_ns;
+  const auto cost_ns =
+      static_cast<int64_t>(is_tcp ? tcp_cost_ns : tcp_cost_ns / PacketRing::kDatagramRateFactor);
+  copy_time_ns = now_ns + std::min(lead_ns + cost_ns, 2 * kBurstNs);
   return lead_ns <= kBurstNs && frame_size <= PacketRing::kMaxByteCount ? frame_size
                                                                         : PacketRing::kHeadersSize;
 }

@@ -28,8 +28,9 @@ struct TransmitLane {
   uint64_t word;
   int64_t expiry_ns;
   /// When the lane's bytes up to now would have been sent at the rate that PacketRing::byte_cost_ns
-  /// allows for copies.
+  /// allows for copies. TCP has its own, so that a bulk connection costs no other flow its copies.
   int64_t copy_time_ns;
+  int64_t tcp_copy_time_ns;
 };
 
 /// One worker's lanes to one peer.
@@ -129,12 +130,15 @@ struct PacketRecord {
 
 /// The packets that all workers' lanes have sent to managed peers. New ones overwrite the oldest.
 struct PacketRing {
-  static constexpr uint64_t kSize = 2 << 20;
+  static constexpr uint64_t kSize = 4 << 20;
   static constexpr uint64_t kAlignment = 64;
   /// The bytes of a frame without a copy.
   static constexpr uint64_t kHeadersSize = 128;
   /// 20 MB/s.
   static constexpr int64_t kMinByteCostNs = 50;
+  /// Other protocols than TCP do not repair a loss, so they get copies at this multiple of the
+  /// rate.
+  static constexpr int64_t kDatagramRateFactor = 10;
   static constexpr uint64_t kMaxByteCount = (64 << 10) + 64;
 
   static constexpr uint64_t get_record_size(uint64_t byte_count) {
@@ -144,7 +148,7 @@ struct PacketRing {
   alignas(64) uint64_t end_position;
   /// Random, so that no guest's bytes pass as a record.
   uint64_t key;
-  /// A lane's records have whole frames while it sends less than a byte in this time.
+  /// A lane's records have whole frames while it sends less than a byte of TCP in this time.
   int64_t byte_cost_ns;
   /// A record that begins before kSize continues past it.
   alignas(64) uint8_t bytes[kSize + sizeof(PacketRecord) + kMaxByteCount];

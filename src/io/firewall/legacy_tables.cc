@@ -12,8 +12,9 @@
 #include "common/system_error.h"
 #include "io/firewall/extensions.h"
 
-// This conflicts with the C library's headers unless it comes after them.
+// These conflict with the C library's headers unless they come after them.
 #include <linux/netfilter_ipv4/ip_tables.h>
+#include <linux/netfilter_ipv6/ip6_tables.h>
 
 namespace overlay::io::firewall {
 namespace {
@@ -52,27 +53,63 @@ void append_masked_match(Rule& rule, Field field, uint32_t offset, std::string v
   rule.emplace_back(Match{{{value, value}}, is_inverted});
 }
 
+/// `header` is an ipt_ip or an ip6t_ip6, whose flags for these matches are equal.
+void append_header_matches(Rule& rule, const auto& header, uint32_t source_offset) {
+  const auto is_inverted = [&](int flag) { return (header.invflags & flag) != 0; };
+  append_masked_match(rule, Field::kNetworkHeader, source_offset, make_bytes(header.src),
+                      make_bytes(header.smsk), is_inverted(IPT_INV_SRCIP));
+  append_masked_match(rule, Field::kNetworkHeader, source_offset + sizeof header.src,
+                      make_bytes(header.dst), make_bytes(header.dmsk), is_inverted(IPT_INV_DSTIP));
+  append_masked_match(rule, Field::kInputName, 0, make_bytes(header.iniface),
+                      make_bytes(header.iniface_mask), is_inverted(IPT_INV_VIA_IN));
+  append_masked_match(rule, Field::kOutputName, 0, make_bytes(header.outiface),
+                      make_bytes(header.outiface_mask), is_inverted(IPT_INV_VIA_OUT));
+  if (header.proto != 0) {
+    append_masked_match(rule, Field::kTransportProtocol, 0, {static_cast<char>(header.proto)},
+                        "\xff", is_inverted(IPT_INV_PROTO));
+  }
+}
+
+struct Ipv4 {
+  using Entry = ipt_entry;
+  static constexpr std::string_view kProgram = "iptables-legacy";
+  static constexpr Family kFamily = Family::kIpv4;
+  static constexpr int kDomain = AF_INET;
+  static constexpr int kLevel = SOL_IP;
+
+  static bool is_goto(const Entry& entry) { return (entry.ip.flags & IPT_F_GOTO) != 0; }
+  static void append_matches(Rule& rule, const Entry& entry) {
+    append_header_matches(rule, entry.ip, 12);
+    if ((entry.ip.flags & IPT_F_FRAG) != 0) {
+      append_masked_match(rule, Field::kNetworkHeader, 6, {0, 0}, "\x1f\xff",
+                          (entry.ip.invflags & IPT_INV_FRAG) == 0);
+    }
+  }
+};
+
+struct Ipv6 {
+  using Entry = ip6t_entry;
+  static constexpr std::string_view kProgram = "ip6tables-legacy";
+  static constexpr Family kFamily = Family::kIpv6;
+  static constexpr int kDomain = AF_INET6;
+  static constexpr int kLevel = SOL_IPV6;
+
+  static bool is_goto(const Entry& entry) { return (entry.ipv6.flags & IP6T_F_GOTO) != 0; }
+  static void append_matches(Rule& rule, const Entry& entry) {
+    append_header_matches(rule, entry.ipv6, 8);
+  }
+};
+
+// The requests of both versions have one layout.
+static_assert(IPT_SO_GET_INFO == IP6T_SO_GET_INFO && IPT_SO_GET_ENTRIES == IP6T_SO_GET_ENTRIES &&
+              sizeof(ipt_getinfo) == sizeof(ip6t_getinfo) &&
+              sizeof(ipt_get_entries) == sizeof(ip6t_get_entries));
+
+template <typename Version>
 Rule convert_matches(std::string_view bytes) {
-  const auto& entry = view_structure<ipt_entry>(bytes, 0);
-  const ipt_ip& ip = entry.ip;
-  const auto is_inverted = [&](int flag) { return (ip.invflags & flag) != 0; };
+  const auto& entry = view_structure<typename Version::Entry>(bytes, 0);
   Rule rule;
-  append_masked_match(rule, Field::kNetworkHeader, 12, make_bytes(ip.src), make_bytes(ip.smsk),
-                      is_inverted(IPT_INV_SRCIP));
-  append_masked_match(rule, Field::kNetworkHeader, 16, make_bytes(ip.dst), make_bytes(ip.dmsk),
-                      is_inverted(IPT_INV_DSTIP));
-  append_masked_match(rule, Field::kInputName, 0, make_bytes(ip.iniface),
-                      make_bytes(ip.iniface_mask), is_inverted(IPT_INV_VIA_IN));
-  append_masked_match(rule, Field::kOutputName, 0, make_bytes(ip.outiface),
-                      make_bytes(ip.outiface_mask), is_inverted(IPT_INV_VIA_OUT));
-  if (ip.proto != 0) {
-    append_masked_match(rule, Field::kTransportProtocol, 0, {static_cast<char>(ip.proto)}, "\xff",
-                        is_inverted(IPT_INV_PROTO));
-  }
-  if ((ip.flags & IPT_F_FRAG) != 0) {
-    append_masked_match(rule, Field::kNetworkHeader, 6, {0, 0}, "\x1f\xff",
-                        !is_inverted(IPT_INV_FRAG));
-  }
+  Version::append_matches(rule, entry);
   for (size_t offset = sizeof entry; offset < entry.target_offset;) {
     const auto& match = view_structure<xt_entry_match>(bytes, offset).u.user;
     append_extension_match(rule, match.name, match.revision,
@@ -83,9 +120,10 @@ Rule convert_matches(std::string_view bytes) {
 }
 
 /// `next_offset` is that of the following entry, to which a rule without a target leads.
+template <typename Version>
 Expression convert_target(std::string_view bytes, size_t next_offset,
                           const std::map<size_t, size_t>& chain_indexes) {
-  const auto& entry = view_structure<ipt_entry>(bytes, 0);
+  const auto& entry = view_structure<typename Version::Entry>(bytes, 0);
   const std::string_view name =
       view_structure<xt_entry_target>(bytes, entry.target_offset).u.user.name;
   const std::string_view data = bytes.substr(entry.target_offset + sizeof(xt_entry_target));
@@ -99,42 +137,43 @@ Expression convert_target(std::string_view bytes, size_t next_offset,
   }
   if (const auto chain = chain_indexes.find(verdict);
       chain != chain_indexes.end() && chain->first != next_offset) {
-    return Jump{chain->second, (entry.ip.flags & IPT_F_GOTO) == 0};
+    return Jump{chain->second, !Version::is_goto(entry)};
   }
   return verdict == XT_RETURN ? Statement::kReturn : Statement::kEffect;
 }
 
 }  // namespace
 
-LegacyTables::Ipv4Table LegacyTables::read_ipv4_table(const std::string& name) {
-  const auto socket = common::check_descriptor(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0),
-                                               "create UDP socket");
-  const std::string operation = fmt::format("read table {} of iptables-legacy", name);
+template <typename Version>
+LegacyTables::IpTable LegacyTables::read_ip_table(const std::string& name) {
+  const auto socket = common::check_descriptor(
+      ::socket(Version::kDomain, SOCK_DGRAM | SOCK_CLOEXEC, 0), "create UDP socket");
+  const std::string operation = fmt::format("read table {} of {}", name, Version::kProgram);
   ipt_getinfo info{};
   std::string reply;
   for (int result = -1; result < 0;) {
     name.copy(info.name, sizeof info.name - 1);
     socklen_t size = sizeof info;
-    common::check_system_call(::getsockopt(socket.get(), SOL_IP, IPT_SO_GET_INFO, &info, &size),
-                              operation);
+    common::check_system_call(
+        ::getsockopt(socket.get(), Version::kLevel, IPT_SO_GET_INFO, &info, &size), operation);
     ipt_get_entries request{.size = info.size};
     name.copy(request.name, sizeof request.name - 1);
     reply = make_bytes(request) + std::string(info.size, 0);
     size = reply.size();
-    result = ::getsockopt(socket.get(), SOL_IP, IPT_SO_GET_ENTRIES, reply.data(), &size);
+    result = ::getsockopt(socket.get(), Version::kLevel, IPT_SO_GET_ENTRIES, reply.data(), &size);
     // The table has been replaced by one of another size.
     if (result < 0 && errno != EAGAIN) {
       common::throw_system_error(operation);
     }
   }
-  Ipv4Table table = {.entries = reply.substr(sizeof(ipt_get_entries))};
+  IpTable table = {.entries = reply.substr(sizeof(ipt_get_entries))};
   for (uint32_t hook = 0; hook < NF_INET_NUMHOOKS; ++hook) {
     if ((info.valid_hooks >> hook & 1) != 0) {
       table.hooks[info.hook_entry[hook]] = static_cast<Hook>(hook);
     }
   }
   for (size_t offset = 0; offset < table.entries.size();) {
-    auto& entry = *reinterpret_cast<ipt_entry*>(&table.entries[offset]);
+    auto& entry = *reinterpret_cast<typename Version::Entry*>(&table.entries[offset]);
     entry.counters = {};
     offset += entry.next_offset;
   }
@@ -144,32 +183,37 @@ LegacyTables::Ipv4Table LegacyTables::read_ipv4_table(const std::string& name) {
 LegacyTables LegacyTables::read_from_kernel() {
   LegacyTables tables;
   for (const std::string& name : list_tables("/proc/thread-self/net/ip_tables_names", "iptable")) {
-    tables.ipv4_tables_[name] = read_ipv4_table(name);
+    tables.ipv4_tables_[name] = read_ip_table<Ipv4>(name);
   }
-  tables.ipv6_table_names_ = list_tables("/proc/thread-self/net/ip6_tables_names", "ip6table");
+  for (const std::string& name :
+       list_tables("/proc/thread-self/net/ip6_tables_names", "ip6table")) {
+    tables.ipv6_tables_[name] = read_ip_table<Ipv6>(name);
+  }
   tables.bridge_table_names_ = list_loaded_tables("ebtable");
   return tables;
 }
 
 /// A chain of the user begins behind an entry with the error target. The last entry of a built-in
 /// chain is its policy.
-void LegacyTables::append_ipv4_chains(const std::string& name, const Ipv4Table& table,
-                                      Ruleset& ruleset) {
+template <typename Version>
+void LegacyTables::append_ip_chains(const std::string& name, const IpTable& table,
+                                    Ruleset& ruleset) {
   constexpr std::array kHookNames = {"PREROUTING", "INPUT", "FORWARD", "OUTPUT", "POSTROUTING"};
   const size_t first_chain_index = ruleset.size();
   std::map<size_t, size_t> chain_indexes;
   /// The offset of each entry, and its chain's index.
   std::vector<std::pair<size_t, size_t>> entries;
   for (size_t offset = 0; offset < table.entries.size();) {
-    const auto& entry = view_structure<ipt_entry>(table.entries, offset);
+    const auto& entry = view_structure<typename Version::Entry>(table.entries, offset);
     const auto& target =
         view_structure<xt_entry_target>(table.entries, offset + entry.target_offset);
     if (const auto hook = table.hooks.find(offset); hook != table.hooks.end()) {
-      ruleset.push_back(
-          {.description = fmt::format("chain {} of iptables-legacy's table {}",
-                                      kHookNames[static_cast<int>(hook->second)], name),
-           .hook = hook->second,
-           .priority = name == "raw" ? NF_IP_PRI_RAW : NF_IP_PRI_FILTER});
+      ruleset.push_back({.description = fmt::format("chain {} of {}'s table {}",
+                                                    kHookNames[static_cast<int>(hook->second)],
+                                                    Version::kProgram, name),
+                         .family = Version::kFamily,
+                         .hook = hook->second,
+                         .priority = name == "raw" ? NF_IP_PRI_RAW : NF_IP_PRI_FILTER});
     }
     if (std::strcmp(target.u.user.name, XT_ERROR_TARGET) == 0) {
       chain_indexes[offset + entry.next_offset] = ruleset.size();
@@ -180,10 +224,10 @@ void LegacyTables::append_ipv4_chains(const std::string& name, const Ipv4Table& 
     offset += entry.next_offset;
   }
   for (const auto& [offset, chain_index] : entries) {
-    const size_t size = view_structure<ipt_entry>(table.entries, offset).next_offset;
+    const size_t size = view_structure<typename Version::Entry>(table.entries, offset).next_offset;
     const std::string_view bytes = std::string_view(table.entries).substr(offset, size);
-    Rule& rule = ruleset.at(chain_index).rules.emplace_back(convert_matches(bytes));
-    rule.push_back(convert_target(bytes, offset + size, chain_indexes));
+    Rule& rule = ruleset.at(chain_index).rules.emplace_back(convert_matches<Version>(bytes));
+    rule.push_back(convert_target<Version>(bytes, offset + size, chain_indexes));
   }
   for (size_t index = first_chain_index; index < ruleset.size(); ++index) {
     if (Chain& chain = ruleset[index]; chain.hook) {
@@ -196,19 +240,17 @@ void LegacyTables::append_ipv4_chains(const std::string& name, const Ipv4Table& 
 
 void LegacyTables::append_chains(Ruleset& ruleset) const {
   for (const auto& [name, table] : ipv4_tables_) {
-    append_ipv4_chains(name, table, ruleset);
+    append_ip_chains<Ipv4>(name, table, ruleset);
   }
-  const auto append_unread_tables = [&](const std::vector<std::string>& names,
-                                        std::string_view program, Family family) {
-    for (const std::string& name : names) {
-      ruleset.push_back({.description = fmt::format("{}'s table {}", program, name),
-                         .family = family,
-                         .hook = Hook::kForward,
-                         .rules = {{Statement::kEffect}}});
-    }
-  };
-  append_unread_tables(ipv6_table_names_, "ip6tables-legacy", Family::kIpv6);
-  append_unread_tables(bridge_table_names_, "ebtables-legacy", Family::kBridge);
+  for (const auto& [name, table] : ipv6_tables_) {
+    append_ip_chains<Ipv6>(name, table, ruleset);
+  }
+  for (const std::string& name : bridge_table_names_) {
+    ruleset.push_back({.description = fmt::format("ebtables-legacy's table {}", name),
+                       .family = Family::kBridge,
+                       .hook = Hook::kForward,
+                       .rules = {{Statement::kEffect}}});
+  }
 }
 
 }  // namespace overlay::io::firewall

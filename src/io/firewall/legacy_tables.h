@@ -14,27 +14,30 @@ class LegacyTables {
   /// Loads no kernel module. Throws std::runtime_error.
   static LegacyTables read_from_kernel();
 
-  /// The rules of ip6tables and ebtables are not read, so each of their tables gets a chain with an
-  /// effect on every packet.
+  /// The rules of ebtables are not read, so each of its tables gets a chain with an effect on every
+  /// packet.
   void append_chains(Ruleset& ruleset) const;
 
   bool operator==(const LegacyTables&) const = default;
 
  private:
-  struct Ipv4Table {
+  struct IpTable {
     /// The offset of each hook's first entry.
     std::map<uint32_t, Hook> hooks;
     /// Without their counters.
     std::string entries;
 
-    bool operator==(const Ipv4Table&) const = default;
+    bool operator==(const IpTable&) const = default;
   };
 
-  static Ipv4Table read_ipv4_table(const std::string& name);
-  static void append_ipv4_chains(const std::string& name, const Ipv4Table& table, Ruleset& ruleset);
+  /// `Version` has the structures and constants of one IP version.
+  template <typename Version>
+  static IpTable read_ip_table(const std::string& name);
+  template <typename Version>
+  static void append_ip_chains(const std::string& name, const IpTable& table, Ruleset& ruleset);
 
-  std::map<std::string, Ipv4Table> ipv4_tables_;
-  std::vector<std::string> ipv6_table_names_;
+  std::map<std::string, IpTable> ipv4_tables_;
+  std::map<std::string, IpTable> ipv6_tables_;
   std::vector<std::string> bridge_table_names_;
 };
 
