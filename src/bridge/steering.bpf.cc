@@ -26,6 +26,12 @@ extern "C" [[gnu::noinline]] int overlay_bypass_bridge(__sk_buff* skb, uint32_t 
   return state != nullptr ? bypass_bridge(skb, *state, slot_index, vni) : kDrop;
 }
 
+extern "C" [[gnu::noinline]] int overlay_send_returned(__sk_buff* skb, uint32_t slot_index,
+                                                       uint32_t vni) {
+  State* state = find_value(state_map, 0);
+  return state != nullptr ? send_returned_packet(skb, *state, slot_index, vni) : kDrop;
+}
+
 extern "C" [[gnu::noinline]] int overlay_guest_ingress(__sk_buff* skb, uint32_t slot_index,
                                                        uint32_t vni) {
   State* state = find_value(state_map, 0);
@@ -56,6 +62,12 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       return action != kContinue ? action : overlay_guest_ingress(skb, device->slot, device->vni);
     }
     case kRoleRelay: {
+      if (skb->gso_size != 0) {
+        if (const int action = overlay_send_returned(skb, device->slot, device->vni);
+            action != kContinue) {
+          return action;
+        }
+      }
       const int action = receive_from_relay(skb, *state, *device);
       if (action == TC_ACT_REDIRECT) {
         overlay_count_relayed(skb, device->vni);

@@ -85,6 +85,9 @@ size_t Pipeline::poll_port(LocalPort& port) {
   size_t frame_count = 1;
   if (port.broadcast.peers.empty()) [[likely]] {
     if (port.kernel_source != nullptr) {
+      if (const std::optional<size_t> returned_count = kernel_sender.return_aggregates(port)) {
+        return *returned_count;
+      }
       kernel_sender.begin_port_read(port);
     }
     frame_count = forward_port_batch(port, kBatchSize);

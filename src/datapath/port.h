@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -40,6 +41,14 @@ class Port {
   virtual size_t receive(std::span<wire::Bytes> frames) = 0;
   /// Follows every receive() that returned a frame.
   virtual void release() = 0;
+
+  /// For a relay: its next packet, if that is a TCP aggregate of which receive() has returned no
+  /// segment. Returns nothing if the relay is empty. After an empty span, call receive() at once.
+  virtual std::optional<wire::Bytes> peek_aggregate() { return wire::Bytes(); }
+  /// Writes a copy of that packet to the relay, where the classifier gets it.
+  virtual void return_aggregate() {}
+  /// Removes that packet.
+  virtual void pop_aggregate() {}
 
   /// Copies a prefix of `frames` to the guest without blocking, and returns its length. The caller
   /// offers the rest again later. A frame that can never be delivered is counted and consumed.

@@ -54,7 +54,8 @@ inline void wait_for_route(datapath::TransmitTables& tables, const datapath::Tra
 /// Returns kContinue, with the frame unchanged, if overlayd has to send it.
 inline int send_on_route(__sk_buff* skb, datapath::TransmitTables& tables,
                          datapath::TransmitRoute& route, const datapath::RouteKey& key,
-                         const InnerFrame& frame, uint32_t vni, FastPathCounter counter) {
+                         const InnerFrame& frame, uint32_t vni, FastPathCounter counter,
+                         bool is_returned = false) {
   using namespace datapath;
   const int64_t now_ns = get_time_ns();
   LaneChoice choice = {};
@@ -70,7 +71,7 @@ inline int send_on_route(__sk_buff* skb, datapath::TransmitTables& tables,
   if (hop == nullptr || choice.outer_size > hop->mtu) {
     return kContinue;
   }
-  if (is_blocked(choice.route_state)) {
+  if (!is_returned && is_blocked(choice.route_state)) {
     return admit_follower(*choice.source, frame.segment_count, frame.protocol == kProtocolTcp,
                           now_ns)
                ? kContinue
@@ -101,6 +102,42 @@ inline int send_on_route(__sk_buff* skb, datapath::TransmitTables& tables,
   }
   skb->tc_index = 0;
   return redirect_to_next_hop(skb, *hop);
+}
+
+/// For the ingress of the relay of `slot_index`. Returns kContinue unless the packet is one that
+/// the worker has returned. If this does not send it, the worker does.
+inline int send_returned_packet(__sk_buff* skb, State& state, uint32_t slot_index, uint32_t vni) {
+  using namespace datapath;
+  TransmitTables* tables = find_value(transmit_map, 0);
+  Slot* slot = find_value(slot_map, slot_index);
+  InnerFrame frame = {};
+  if (tables == nullptr || slot == nullptr || !parse_inner_frame(skb, 0, frame) ||
+      frame.source != slot->mac) {
+    return kContinue;
+  }
+  const auto key = make_route_key(vni, frame.source, frame.destination);
+  TransmitRoute* route = find_route(get_bucket(*tables, key), key);
+  if (route == nullptr) {
+    return kContinue;
+  }
+  uint64_t& returned_packet = get_source(*tables, load_shared(route->state)).returned_packet;
+  uint64_t identifier = 0;
+  load_bytes(skb,
+             kEthernetHeaderSize +
+                 (frame.ether_type == kEtherTypeIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize),
+             &identifier, sizeof identifier);
+  const FastPathMode mode = get_port_mode(slot_index);
+  if (identifier <= kReturnSent || mode == kSlowPath || slot->location != kLocal ||
+      state.owner != kOwnerDaemon || find_owner_hold_device() != 0 ||
+      __sync_val_compare_and_swap(&returned_packet, identifier, kReturnClaimed) != identifier) {
+    return kDrop;
+  }
+  const int action = send_on_route(skb, *tables, *route, key, frame, vni,
+                                   mode == kBypassPath ? kSentByBypass : kSentByBridge,
+                                   /*is_returned=*/true);
+  order_accesses();
+  returned_packet = action == kContinue ? kReturnRefused : kReturnSent;
+  return action == kContinue ? kDrop : action;
 }
 
 /// Gives a unicast frame to overlayd, and blocks its route until overlayd has sent it. A relay has

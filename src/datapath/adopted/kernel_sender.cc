@@ -14,6 +14,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr protocol::Duration kFirstPollDelay = 10ms;
+/// A relay runs empty only while the worker serves it faster than its guest sends. So one poll may
+/// take this long, and other ports and the uplink then get kReturnPause.
+constexpr protocol::Duration kMaxReturnDuration = 3ms;
+constexpr protocol::Duration kReturnPause = 1ms;
 /// A route without a frame is removed after one or two of these.
 constexpr protocol::Duration kIdleCheckInterval = 5s;
 
@@ -116,11 +120,57 @@ void KernelSender::on_frame_sent(Vm& source, const Vm& destination) {
   if (route == routes_.end() && (route = add_route(source, destination)) == routes_.end()) {
     return;
   }
+  route->second.source->on_frame_sent();
+  add_blocked_route(route);
+}
+
+void KernelSender::add_blocked_route(Routes::iterator route) {
   Route& state = route->second;
   state.is_used = true;
-  state.source->on_frame_sent();
   if (!std::exchange(state.is_listed, true)) {
-    state.source->blocked_routes.push_back({destination.key.mac});
+    state.source->blocked_routes.push_back({route->first.first.mac});
+  }
+}
+
+bool KernelSender::is_flushed(const Route& route) const {
+  return !uplink_.has_queued_packets(route.peer) &&
+         !tables_.find_peer(route.peer)->may_hold_frames_of(route.source->get_port().key);
+}
+
+std::optional<size_t> KernelSender::return_aggregates(LocalPort& port) {
+  if (!port.input.get_unsent_frames().empty()) {
+    return std::nullopt;
+  }
+  KernelSource& source = *port.kernel_source;
+  const protocol::Time end_time =
+      context_.now + (context_.now >= long_return_at_ ? kMaxReturnDuration : protocol::Duration{});
+  for (size_t count = 0;; ++count) {
+    // Otherwise the batch that follows finds the relay empty.
+    if (count != 0) {
+      source.may_be_empty = true;
+      begin_port_read(port);
+    }
+    const std::optional<wire::Bytes> aggregate = port.device->peek_aggregate();
+    if (!aggregate && count != 0) {
+      finish_port_read(port, 0);
+      return count;
+    }
+    if (!aggregate || aggregate->empty()) {
+      return std::nullopt;
+    }
+    const auto route = routes_.find(
+        {{port.key.vni, wire::load_mac(aggregate->data())}, wire::load_mac(&(*aggregate)[6])});
+    if (route == routes_.end() || route->second.source != &source || !is_flushed(route->second) ||
+        !source.return_aggregate(*aggregate, context_.now)) {
+      return std::nullopt;
+    }
+    add_blocked_route(route);
+    context_.update_time();
+    if (context_.now >= end_time) {
+      long_return_at_ = count != 0 ? context_.now + kReturnPause : long_return_at_;
+      source.may_be_empty = true;
+      return kBatchSize;
+    }
   }
 }
 
@@ -204,8 +254,7 @@ void KernelSender::finish_port_read(LocalPort& port, size_t frame_count) {
   for (const auto& [destination, state] : source.blocked_routes) {
     Route& route = routes_.at({{port.key.vni, destination}, port.key.mac});
     route.is_listed = false;
-    if (uint64_t expected = state; !uplink_.has_queued_packets(route.peer) &&
-                                   !tables_.find_peer(route.peer)->may_hold_frames_of(port.key)) {
+    if (uint64_t expected = state; is_flushed(route)) {
       has_new_punt |=
           state == 0 || !std::atomic_ref(route.entry->state)
                              .compare_exchange_strong(expected, state % kRoutePuntIncrement);

@@ -34,6 +34,10 @@ class KernelSender final : public SendOffload {
 
   /// The worker has passed a frame between the primary addresses of the two VMs to their peer.
   void on_frame_sent(Vm& source, const Vm& destination);
+  /// For a port that has a `kernel_source`: has the classifier send the TCP aggregates at the head
+  /// of its relay, which is many times faster than sending their segments. Returns the result of
+  /// this poll of the port, or nothing if the caller must read a batch.
+  std::optional<size_t> return_aggregates(LocalPort& port);
   /// Enclose each read of a port that has a `kernel_source`, and the flush of its frames.
   void begin_port_read(LocalPort& port);
   void finish_port_read(LocalPort& port, size_t frame_count);
@@ -72,6 +76,9 @@ class KernelSender final : public SendOffload {
   using RouteId = std::pair<VmKey, wire::MacAddress>;
   using Routes = absl::btree_map<RouteId, Route>;
 
+  /// True if the worker has sent all frames of `route` that it has read.
+  bool is_flushed(const Route& route) const;
+  void add_blocked_route(Routes::iterator route);
   void write_settings();
   void follow_outer_settings();
   /// Returns the end of `routes_` if a table is full.
@@ -98,6 +105,8 @@ class KernelSender final : public SendOffload {
   std::vector<wire::Ipv4Address> changed_peers_;
   PacketRingReader ring_reader_;
   protocol::Time poll_at_ = protocol::kNever;
+  /// Until then, a poll returns only one aggregate.
+  protocol::Time long_return_at_ = protocol::kDistantPast;
   protocol::Time idle_check_at_ = protocol::kDistantPast;
 };
 

@@ -4,6 +4,7 @@
 
 #include "datapath/adopted/transmit_admission.h"
 #include "datapath/tables.h"
+#include "wire/frame_sample.h"
 
 namespace overlay::datapath {
 namespace {
@@ -122,7 +123,12 @@ void KernelSource::limit_followers(protocol::Time now) {
                       : lagging_frame_count_ >= kWaitLagFrameCount ? Pressure::kWait
                                                                    : Pressure::kNone;
   // Each step lasts until the relay is empty.
-  pressure = std::max(pressure, pressure_);
+  pressure =
+      std::max({pressure, pressure_, has_returned_packets_ ? Pressure::kWait : Pressure::kNone});
+  if (pressure_ == Pressure::kWait && has_returned_packets_ &&
+      now - pressure_start_ > kMaxPressureDuration) {
+    pressure = std::max(pressure, Pressure::kDropTcp);
+  }
   pressure_start_ = pressure != pressure_ ? now : pressure_start_;
   if (pressure != Pressure::kNone && now - pressure_start_ > kMaxPressureDuration) {
     next_pressure_time_ = now + kPressurePause;
@@ -136,7 +142,34 @@ void KernelSource::limit_followers(protocol::Time now) {
   }
 }
 
+bool KernelSource::return_aggregate(wire::Bytes aggregate, protocol::Time now) {
+  const wire::TransportHeader transport = wire::find_transport_header(aggregate);
+  uint64_t identifier = kReturnRefused;
+  if (transport.protocol == wire::kProtocolTcp &&
+      transport.offset + sizeof identifier <= aggregate.size()) {
+    std::memcpy(&identifier, &aggregate[transport.offset], sizeof identifier);
+  }
+  if (identifier <= kReturnSent) {
+    return false;
+  }
+  const std::atomic_ref state(entry_.returned_packet);
+  state = identifier;
+  port_.device->return_aggregate();
+  // The classifier has run within that write, unless the relay has receive packet steering.
+  state.compare_exchange_strong(identifier, kReturnRefused);
+  while (state == kReturnClaimed) {
+  }
+  if (state.exchange(kReturnRefused) != kReturnSent) {
+    return false;
+  }
+  port_.device->pop_aggregate();
+  has_returned_packets_ = true;
+  limit_followers(now);
+  return true;
+}
+
 void KernelSource::on_relay_empty() {
+  has_returned_packets_ = false;
   window_frame_count_ = lagging_frame_count_ = 0;
   follower_count_ = load_shared(entry_.follower_count);
   if (pressure_ != Pressure::kNone) {

@@ -14,9 +14,10 @@ struct LocalPort;
 
 /// A local VM's entry of TransmitTables::sources: its headers, rate limit and counters.
 ///
-/// A guest that keeps its relay from running empty would never return to the classifier. So if its
-/// followers arrive as fast as the worker sends them, the classifier first slows the guest. If that
-/// has no effect it drops TCP aggregates, and only after twice the relay's capacity everything.
+/// A guest that keeps its relay from running empty would never return to the classifier. So if it
+/// sends TCP aggregates, or if its followers arrive as fast as the worker sends them, the
+/// classifier first slows the guest. If that has no effect it drops TCP aggregates, and only after
+/// twice the relay's capacity everything.
 class KernelSource {
  public:
   /// A route that has had a frame since the relay was last empty.
@@ -46,6 +47,8 @@ class KernelSource {
   /// Call after each read of the relay that has returned frames.
   void limit_followers(protocol::Time now);
   void on_relay_empty();
+  /// Offers the classifier the relay's next `aggregate`. Returns true if it has sent the packet.
+  bool return_aggregate(wire::Bytes aggregate, protocol::Time now);
 
   uint32_t route_count = 0;
   std::vector<BlockedRoute> blocked_routes;
@@ -71,6 +74,8 @@ class KernelSource {
   uint32_t follower_count_;
   /// The frames of the consecutive windows in which the relay's backlog has not shrunk.
   uint32_t lagging_frame_count_ = 0;
+  /// Since the relay was last empty.
+  bool has_returned_packets_ = false;
   Pressure pressure_ = Pressure::kNone;
   protocol::Time pressure_start_ = protocol::kDistantPast;
   protocol::Time next_pressure_time_ = protocol::kDistantPast;

@@ -6,6 +6,8 @@
 //
 // Any other packet enters the relay between begin_punt() and finish_punt(). A worker reopens the
 // route only if it has found the relay empty while no punt was under way and none has begun.
+// Meanwhile it can return the relay's oldest packet, which the classifier sends on the blocked
+// route.
 #pragma once
 
 #include "datapath/adopted/transmit_tables.h"

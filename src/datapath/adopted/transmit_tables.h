@@ -43,6 +43,9 @@ struct alignas(64) TransmitPeer {
 /// In TransmitSource::totals, below the count of frames.
 inline constexpr int kSourceByteBits = 38;
 
+/// A segment whose first 8 bytes equal one of these has the port 0, and is not returned.
+enum ReturnState : uint64_t { kReturnRefused, kReturnClaimed, kReturnSent };
+
 /// A local VM.
 struct alignas(64) TransmitSource {
   /// 0 in a free entry. It also identifies the worker.
@@ -65,6 +68,9 @@ struct alignas(64) TransmitSource {
   uint32_t follower_count;
   uint32_t overload_drop_count;
   uint64_t limit_drop_totals;
+  /// The ports and the sequence number of the punted TCP aggregate that the worker is writing back
+  /// to the relay, or a ReturnState.
+  uint64_t returned_packet;
   uint64_t headers[wire::kFormatCount][wire::kMaxTunnelHeaderSize / 8];
 };
 

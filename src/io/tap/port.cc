@@ -76,6 +76,12 @@ class TapPort final : public Port {
 
   size_t receive(std::span<wire::Bytes> frames) override;
   void release() override {}
+  std::optional<wire::Bytes> peek_aggregate() override;
+  void return_aggregate() override {
+    // The caller learns from the classifier whether the packet was sent.
+    std::ignore = ::write(device_.get(), segmented_packet_.data(), segmented_packet_.size());
+  }
+  void pop_aggregate() override { segmenter_.reset(); }
   size_t send(std::span<const wire::Bytes> frames) override {
     return send_with_timeout(frames, std::chrono::nanoseconds::max());
   }
@@ -118,6 +124,8 @@ class TapPort final : public Port {
     isolation_.isolate_device(device_.get());
     fragments_.set_reassembly(isolation_.needs_reassembly());
   }
+  /// Returns the packet, which is empty if the device has none.
+  wire::MutableBytes read_packet(uint8_t* output);
   /// Returns the frame, or nothing if the packet is invalid or has become `segmenter_`'s.
   wire::Bytes accept_packet(wire::MutableBytes packet);
   /// Each returns the number of frames that it has consumed, which is 0 if the device takes none
@@ -138,6 +146,10 @@ class TapPort final : public Port {
   std::optional<offload::Segmenter> segmenter_;
   wire::Bytes segmented_packet_;
   size_t segment_index_ = 0;
+  /// What peek_aggregate() has read instead of an aggregate. It lies at the start of `buffer_`.
+  wire::Bytes peeked_frame_;
+  /// The next receive() leaves a new aggregate to the following peek_aggregate().
+  bool has_peeked_ = false;
 
   std::mutex guest_queues_mutex_;
   std::weak_ptr<const tap::GuestQueues> guest_queues_;
@@ -153,8 +165,16 @@ class TapPort final : public Port {
 size_t TapPort::receive(std::span<wire::Bytes> frames) {
   size_t offset = segmenter_ ? std::to_address(segmented_packet_.end()) - buffer_.get() : 0;
   size_t count = 0;
+  if (!peeked_frame_.empty()) {
+    offset = std::to_address(peeked_frame_.end()) - buffer_.get();
+    frames[count++] = std::exchange(peeked_frame_, {});
+  }
+  const bool stops_at_aggregate = std::exchange(has_peeked_, false);
   for (size_t read_count = 0; count < frames.size();) {
     uint8_t* output = buffer_.get() + offset;
+    if (stops_at_aggregate && count != 0 && segmenter_ && segment_index_ == 0) {
+      break;
+    }
     if (segmenter_ && offset + kMaxPacketSize <= kBufferSize) {
       const size_t size = segmenter_->write_segment(segment_index_++, output);
       frames[count++] = {output, size};
@@ -167,20 +187,41 @@ size_t TapPort::receive(std::span<wire::Bytes> frames) {
     if (segmenter_ || offset >= kReadLimit || read_count++ == frames.size()) {
       break;
     }
-    const ssize_t size = ::read(device_.get(), output, kMaxPacketSize);
-    if (size < 0 && errno == EBADFD) {
-      watch_.clear();  // The interface was deleted, and the descriptor would stay ready forever.
-    }
-    if (size <= 0) {
+    const wire::MutableBytes packet = read_packet(output);
+    if (packet.empty()) {
       break;
     }
-    watch_.count_packets(1);
-    offset += size;
-    if (const wire::Bytes frame = accept_packet({output, output + size}); !frame.empty()) {
+    offset += packet.size();
+    if (const wire::Bytes frame = accept_packet(packet); !frame.empty()) {
       frames[count++] = frame;
     }
   }
   return count;
+}
+
+std::optional<wire::Bytes> TapPort::peek_aggregate() {
+  has_peeked_ = true;
+  if (!segmenter_) {
+    const wire::MutableBytes packet = read_packet(buffer_.get());
+    if (packet.empty()) {
+      return std::nullopt;
+    }
+    peeked_frame_ = accept_packet(packet);
+  }
+  return segmenter_ && segment_index_ == 0 ? segmented_packet_.subspan(sizeof(OffloadHeader))
+                                           : wire::Bytes();
+}
+
+wire::MutableBytes TapPort::read_packet(uint8_t* output) {
+  const ssize_t size = ::read(device_.get(), output, kMaxPacketSize);
+  if (size < 0 && errno == EBADFD) {
+    watch_.clear();  // The interface was deleted, and the descriptor would stay ready forever.
+  }
+  if (size <= 0) {
+    return {};
+  }
+  watch_.count_packets(1);
+  return {output, output + size};
 }
 
 wire::Bytes TapPort::accept_packet(wire::MutableBytes packet) {
