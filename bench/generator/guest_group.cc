@@ -26,9 +26,7 @@ struct FrameHeader {
   uint16_t flow_index;
   uint32_t sequence;
   uint16_t frame_size;
-  /// See WorkloadOptions::has_replies.
-  bool has_service;
-  bool is_reply;
+  bool has_replies;
 };
 
 /// Every flow has its own address pair and source port.
@@ -36,12 +34,12 @@ struct FrameHeader {
   const uint16_t ip_size = header.frame_size - wire::kEthernetHeaderSize;
   output =
       wire::write_ethernet_header(output, header.destination, header.source, wire::kEtherTypeIpv4);
-  wire::Ipv4Address source = 0xAC100000U + header.flow_index % 251;
-  wire::Ipv4Address destination = 0xAC110000U + header.flow_index;
-  uint16_t source_port = 10000 + header.flow_index % 50000;
-  uint16_t destination_port =
-      header.has_service ? get_service_port(header.flow_index * 97 % kServiceCount) : 9;
-  if (header.is_reply) {
+  const uint32_t index = header.flow_index / (header.has_replies ? 2 : 1);
+  wire::Ipv4Address source = 0xAC100000U + index % 251;
+  wire::Ipv4Address destination = 0xAC110000U + index;
+  uint16_t source_port = 10000 + index % 50000;
+  uint16_t destination_port = header.has_replies ? get_service_port(index * 97 % kServiceCount) : 9;
+  if (header.has_replies && header.flow_index % 2 != 0) {
     std::swap(source, destination);
     std::swap(source_port, destination_port);
   }
@@ -85,6 +83,19 @@ GuestGroup::GuestGroup(std::vector<Guest> guests, const WorkloadOptions& options
                          options.frame_sizes[random() % options.frame_sizes.size()]});
   }
   std::ranges::shuffle(schedule_, random);
+  if (!has_replies_) {
+    return;
+  }
+  if (flows_.size() > (UINT16_MAX + 1) / 2) {
+    throw std::invalid_argument("--replies allows at most 32768 flows for each guest thread");
+  }
+  std::vector<uint32_t> frame_counts(flows_.size());
+  for (ScheduleEntry& entry : schedule_) {
+    entry.flow_index = 2 * entry.flow_index + frame_counts[entry.flow_index]++ % 2;
+  }
+  for (const Flow& flow : std::exchange(flows_, {})) {
+    flows_.insert(flows_.end(), 2, flow);
+  }
 }
 
 void GuestGroup::send_frames() {
@@ -122,7 +133,7 @@ size_t GuestGroup::send_batch(size_t limit) {
     }
     const uint32_t sequence = flow.next_sent_sequence++;
     write_header(frame, {get_remote_mac(flow.peer_index), get_local_mac(guest.vm_index), flow_index,
-                         sequence, frame_size, has_replies_, false});
+                         sequence, frame_size, has_replies_});
     std::memcpy(frame + kHeaderSize, &pattern_[get_pattern_offset(flow_index, sequence)],
                 frame_size - kHeaderSize);
     if (interval_us_ != 0) {
@@ -180,9 +191,9 @@ bool GuestGroup::check_frame(size_t guest_index, wire::Bytes frame, uint32_t tim
   const uint32_t sequence = std::exchange(flow.next_received_sequence,
                                           load_big_endian<uint32_t>(&frame[kSequenceOffset]) + 1);
   std::array<uint8_t, kHeaderSize> expected;
-  write_header(expected.data(), {get_local_mac(guests_[guest_index].vm_index),
-                                 get_remote_mac(flow.peer_index), flow_index, sequence,
-                                 static_cast<uint16_t>(frame.size()), has_replies_, has_replies_});
+  write_header(expected.data(),
+               {get_local_mac(guests_[guest_index].vm_index), get_remote_mac(flow.peer_index),
+                flow_index, sequence, static_cast<uint16_t>(frame.size()), has_replies_});
   size_t time_size = 0;
   if (interval_us_ != 0) {
     const auto scheduled_us = load_big_endian<uint32_t>(&frame[kHeaderSize]);

@@ -22,7 +22,9 @@ struct WorkloadOptions {
   uint32_t window = 0;
   /// Each frame's size is drawn from this list.
   std::vector<uint16_t> frame_sizes;
-  /// The flows go to kServiceCount ports, and return with swapped IP addresses and ports.
+  /// Each of the `flow_count` is a connection to one of kServiceCount ports, whose requests and
+  /// replies alternate. The mirror must keep the IP headers, by which the host recognizes what has
+  /// arrived, so the VM is both the client and the server.
   bool has_replies = false;
 };
 
@@ -74,6 +76,7 @@ class alignas(128) GuestGroup {
 
   std::vector<Guest> guests_;
   uint32_t window_;
+  /// The requests of connection `n` are then flow `2n`, and its replies the next one.
   bool has_replies_;
   uint32_t in_flight_count_ = 0;
   uint64_t offered_count_ = 0;

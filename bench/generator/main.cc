@@ -85,7 +85,6 @@ class Generator {
       Mirror& mirror = mirrors_.emplace_back(uplinks_, index, key);
       mirror.has_only_geneve_peers = options.has_only_geneve_peers;
       mirror.has_loss_repair = options.has_loss_repair;
-      mirror.has_replies = options.workload.has_replies;
     }
     const size_t group_count = std::min<size_t>(options.guest_thread_count, options.guests.size());
     WorkloadOptions workload = options.workload;
@@ -310,7 +309,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_flag("--only-geneve-peers", options.has_only_geneve_peers, "Not every other peer");
   app.add_flag("--loss-repair", options.has_loss_repair, "Geneve frames have a sequence option");
   app.add_flag("--replies", options.workload.has_replies,
-               "Send to 256 ports, and return each frame as a reply of its flow");
+               "Send the requests and the replies of connections to 256 ports");
   app.add_flag("--delay", options.measures_delay, "Measure the round trip of every frame")
       ->needs(fps);
   app.add_flag("--hugepages", options.use_hugepages);

@@ -11,7 +11,7 @@ namespace overlay::bench {
 namespace {
 
 constexpr size_t kBaseTunnelHeaderSize = 8;
-constexpr size_t kIpAddressOffset = wire::kEthernetHeaderSize + 12;
+constexpr size_t kOuterAddressOffset = wire::kEthernetHeaderSize + 12;
 constexpr size_t kUdpChecksumOffset = wire::kEthernetHeaderSize + wire::kIpv4HeaderSize + 6;
 
 /// Copies two adjacent fields in swapped order, which changes no checksum.
@@ -108,17 +108,13 @@ void Mirror::send_reflection(const TunnelPacket& packet, FrameDevice& device) {
   const uint8_t* input = packet.bytes.data();
   wire::copy_bytes(output, packet.bytes);
   swap_fields<6>(output, input);
-  swap_fields<4>(output + kIpAddressOffset, input + kIpAddressOffset);
+  swap_fields<4>(output + kOuterAddressOffset, input + kOuterAddressOffset);
   if (packet.is_control) {
     reflect_control_message(packet.peer_index,
                             {output + packet.inner_offset, output + packet.bytes.size()});
     wire::store_big_endian<uint16_t>(output + kUdpChecksumOffset, 0);
   } else {
     swap_fields<6>(output + packet.inner_offset, input + packet.inner_offset);
-    if (const size_t offset = packet.inner_offset + kIpAddressOffset; has_replies) {
-      swap_fields<4>(output + offset, input + offset);
-      swap_fields<2>(output + offset + 8, input + offset + 8);
-    }
   }
   device.commit_frame(packet.bytes.size());
 }

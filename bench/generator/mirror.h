@@ -38,8 +38,6 @@ class alignas(128) Mirror {
   bool has_only_geneve_peers = false;
   /// Geneve frames have a sequence option behind their tags.
   bool has_loss_repair = false;
-  /// The inner IP addresses and ports are swapped too.
-  bool has_replies = false;
 
   std::array<SharedCounter, wire::kFormatCount> frame_counts;
   SharedCounter control_count;

@@ -27,7 +27,7 @@ class Setup:
     has_wire_uplink: bool = False
     # Every network has that setting.
     has_loss_repair: bool = False
-    # The flows go to 256 ports, and each frame returns as a reply of its flow.
+    # The flows are connections to 256 ports, and every other frame of each is a reply.
     has_replies: bool = False
     # Every network is stateful, with one rule for each of those ports. The kernel gets the same
     # security group in iptables.
