@@ -16,7 +16,7 @@ list(FILTER sources EXCLUDE REGEX
   "/(admin_channel|codecs_[a-z]+|controller_client|host_state|main|table_set)[.]cc$")
 add_library(overlay_daemon STATIC ${sources})
 target_link_libraries(overlay_daemon PUBLIC
-  overlay_admin overlay_bridge overlay_controller_client overlay_datapath overlay_host_state overlay_http overlay_io
+  overlay_admin overlay_bridge overlay_controller_client overlay_datapath overlay_host_state overlay_http overlay_io overlay_rule_text
   nlohmann_json::nlohmann_json prometheus-cpp::core
   PkgConfig::systemd PkgConfig::xxhash)
 

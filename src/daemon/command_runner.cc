@@ -21,8 +21,10 @@ schema::CommandResult make_result(const schema::Command& command, const std::str
 
 }  // namespace
 
-CommandRunner::CommandRunner(EventLoop& loop, const HostResources& host, ResultCallback on_result)
+CommandRunner::CommandRunner(EventLoop& loop, const HostResources& host, const DropLog& drop_log,
+                             ResultCallback on_result)
     : host_(host),
+      drop_log_(drop_log),
       on_result_(std::move(on_result)),
       timer_(loop, [this] { finish_probes(); }),
       check_timer_(loop, [this] { advance_checks(); }) {}
@@ -32,6 +34,8 @@ void CommandRunner::start_command(const schema::Command& command) {
     on_result_(make_result(command, "the host is not live yet"));
   } else if (command.has_trace()) {
     on_result_(trace_frame(command));
+  } else if (command.has_rules()) {
+    on_result_(report_rules(command));
   } else if (!command.has_probe() && !command.has_reachability()) {
     on_result_(make_result(command, "overlayd " OVERLAY_VERSION " does not know this command"));
   } else if (probes_.size() + checks_.size() == kMaxProbeCount) {
@@ -188,6 +192,24 @@ schema::CommandResult CommandRunner::trace_frame(const schema::Command& command)
   host_.data_plane->run_on_worker(port->second.worker_index, [&](Worker& worker) {
     *result.mutable_trace() = worker.get_engine().trace_frame(source, frame);
   });
+  return result;
+}
+
+schema::CommandResult CommandRunner::report_rules(const schema::Command& command) const {
+  schema::CommandResult result = make_result(command);
+  const uint32_t selected_vni = command.rules().vni();
+  if (command.rules().lists_denied_frames()) {
+    *result.mutable_rules() = drop_log_.list_frames(selected_vni);
+    return result;
+  }
+  for (const auto& [key, frame_count] : host_.data_plane->collect_rule_counters()) {
+    if (const auto [vni, rule_id] = key; selected_vni == 0 || vni == selected_vni) {
+      schema::RuleCounter& counter = *result.mutable_rules()->add_counters();
+      counter.set_vni(vni);
+      counter.set_rule_id(rule_id);
+      counter.set_frame_count(frame_count);
+    }
+  }
   return result;
 }
 

@@ -1,4 +1,4 @@
-// Runs a controller's probe and trace commands on the workers.
+// Runs a controller's probe, trace and rule commands on the workers.
 #pragma once
 
 #include <list>
@@ -7,6 +7,7 @@
 #include "daemon/event_loop.h"
 #include "daemon/host_resources.h"
 #include "daemon/leases/reachability_check.h"
+#include "daemon/policy/drop_log.h"
 
 namespace overlay::daemon {
 
@@ -14,7 +15,8 @@ class CommandRunner {
  public:
   using ResultCallback = std::function<void(schema::CommandResult)>;
 
-  CommandRunner(EventLoop& loop, const HostResources& host, ResultCallback on_result);
+  CommandRunner(EventLoop& loop, const HostResources& host, const DropLog& drop_log,
+                ResultCallback on_result);
 
   /// Every command gets one result.
   void start_command(const schema::Command& command);
@@ -42,8 +44,10 @@ class CommandRunner {
   bool is_probing(const schema::ProbeCommand& probe) const;
   schema::CommandResult describe_peers(const schema::Command& command) const;
   schema::CommandResult trace_frame(const schema::Command& command) const;
+  schema::CommandResult report_rules(const schema::Command& command) const;
 
   const HostResources& host_;
+  const DropLog& drop_log_;
   ResultCallback on_result_;
   std::list<Probe> probes_;
   /// By command ID.

@@ -99,7 +99,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
                            owner_changes_.on_connection_closed();
                            captures_.end_closed_captures(host_.data_plane.get());
                          }}),
-      commands_(loop_, host_,
+      commands_(loop_, host_, drop_log_,
                 [this](schema::CommandResult result) {
                   schema::HostMessage message;
                   *message.mutable_result() = std::move(result);
@@ -727,6 +727,7 @@ void Daemon::run_periodic_work() {
   }
   if (!handover_.is_active()) {
     host_.record->compact_log();
+    drop_log_.collect_frames();
     update_kept_sockets();
     send_status();
   }

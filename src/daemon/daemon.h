@@ -112,6 +112,7 @@ class Daemon {
   OwnerChangeServer owner_changes_{config_, loop_, host_};
   PortCaptures captures_{[this](const auto& vms) { adopted_ports_.set_captured_vms(vms); }};
   AdminServer admin_server_;
+  DropLog drop_log_{host_};
   CommandRunner commands_;
   datapath::TableSource table_source_ = datapath::TableSource::kThisBoot;
   /// The tables are from an earlier boot, and have a peer that cannot object to them. They may be

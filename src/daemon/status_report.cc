@@ -6,6 +6,9 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/format_names.h"
+#include "daemon/policy/policy_store.h"
+#include "schema/rule.h"
+#include "schema/rule_text.h"
 
 namespace overlay::daemon {
 namespace {
@@ -51,6 +54,7 @@ Json describe_ports(DataPlane& data_plane, const std::optional<bridge::FastPathS
   static constexpr std::array kGuestStateNames = {"unknown", "attached", "detached"};
   Json result = Json::array();
   VmCounterMap counters = data_plane.collect_vm_counters();
+  const auto connection_usage = data_plane.get_policies().get_connection_usage();
   for (const auto& [key, entry] : data_plane.get_ports().get_entries()) {
     result.push_back(
         {{"vm", entry.vm.name()},
@@ -66,6 +70,55 @@ Json describe_ports(DataPlane& data_plane, const std::optional<bridge::FastPathS
     for (size_t index = 0; index < datapath::kVmCounterCount; ++index) {
       result.back()[std::string(datapath::kVmCounterInfo[index].name)] = counters[key][index];
     }
+    if (const auto usage = connection_usage.find(key); usage != connection_usage.end()) {
+      result.back()["connections"] = usage->second.connection_count;
+      result.back()["refused_connections"] = usage->second.refused_count;
+    }
+  }
+  return result;
+}
+
+struct RuleStatus {
+  std::string network;
+  std::string id;
+  std::string name;
+  std::string summary;
+  uint64_t frame_count;
+};
+
+/// Each network with rules has them in order, and then its default.
+std::vector<RuleStatus> list_rules(const HostResources& host) {
+  const policy::RuleCounts counts = host.data_plane->collect_rule_counters();
+  std::vector<RuleStatus> rules;
+  for (const auto& [vni, network] : host.state.get_tables().get_networks()) {
+    std::set<uint32_t> listed_ids;
+    const auto add_rule = [&, vni = vni, &network = network](uint32_t id, const std::string& name,
+                                                             std::string summary) {
+      const auto count = counts.find({vni, id});
+      // Of two equal rules, only the first decides.
+      if (listed_ids.insert(id).second) {
+        rules.push_back({network.name(), schema::format_rule_id(id), name, std::move(summary),
+                         count != counts.end() ? count->second : 0});
+      }
+    };
+    for (const schema::Rule& rule : network.rules()) {
+      add_rule(schema::get_rule_id(rule), rule.name(), schema::describe_rule(rule));
+    }
+    if (!network.rules().empty() || network.default_deny()) {
+      add_rule(schema::kDefaultRuleId, "", schema::describe_default(network.default_deny()));
+    }
+  }
+  return rules;
+}
+
+Json describe_rules(const HostResources& host) {
+  Json result = Json::array();
+  for (const RuleStatus& rule : list_rules(host)) {
+    result.push_back({{"network", rule.network},
+                      {"id", rule.id},
+                      {"name", rule.name},
+                      {"frames", rule.frame_count},
+                      {"rule", rule.summary}});
   }
   return result;
 }
@@ -157,6 +210,32 @@ void add_vm_metrics(DataPlane& data_plane, MetricList& metrics) {
   }
 }
 
+void add_rule_metrics(const HostResources& host, MetricList& metrics) {
+  metrics.add_family("rule_frames_total", "Frames for this host's VMs that each rule has decided",
+                     prometheus::MetricType::Counter);
+  for (const RuleStatus& rule : list_rules(host)) {
+    metrics.add_sample(
+        rule.frame_count,
+        {{"network", rule.network}, {"id", rule.id}, {"name", rule.name}, {"rule", rule.summary}});
+  }
+  const auto connection_usage = host.data_plane->get_policies().get_connection_usage();
+  const auto add_samples = [&](auto field) {
+    for (const auto& [key, entry] : host.data_plane->get_ports().get_entries()) {
+      if (const auto usage = connection_usage.find(key); usage != connection_usage.end()) {
+        metrics.add_sample(usage->second.*field,
+                           {{"vm", entry.vm.name()}, {"vni", std::to_string(key.vni)}});
+      }
+    }
+  };
+  metrics.add_family("vm_connections",
+                     "Open connections that the VM has opened in a stateful network");
+  add_samples(&ConnectionUsage::connection_count);
+  metrics.add_family("vm_refused_connections_total",
+                     "Packets whose connection did not fit the VM's table",
+                     prometheus::MetricType::Counter);
+  add_samples(&ConnectionUsage::refused_count);
+}
+
 void add_fast_path_metrics(DataPlane& data_plane,
                            const std::optional<bridge::FastPathStatus>& status,
                            MetricList& metrics) {
@@ -232,6 +311,7 @@ std::string format_status_json(const StatusSources& sources) {
       {"error", status.error()},
       {"fast_path", fast_path ? describe_fast_path(*fast_path) : Json()},
       {"ports", data_plane != nullptr ? describe_ports(*data_plane, fast_path) : Json::array()},
+      {"rules", data_plane != nullptr ? describe_rules(host) : Json::array()},
       {"peers",
        data_plane != nullptr ? describe_peers(data_plane->summarize_peers()) : Json::array()},
       {"counters", data_plane != nullptr ? collect_counters() : CounterMap()}};
@@ -254,7 +334,7 @@ std::string format_status_text(const std::string& status_json) {
   std::string text;
   for (const auto& [key, value] : document.items()) {
     const bool has_names = value.is_object() && (key == "counters" || key == "fast_path");
-    if (!has_names && key != "ports" && key != "peers") {
+    if (!has_names && key != "ports" && key != "rules" && key != "peers") {
       text += fmt::format("{:<22}{}\n", key, format_value(value));
       continue;
     }
@@ -297,6 +377,7 @@ std::string format_metrics(const StatusSources& sources) {
   if (host.data_plane) {
     metrics.add_gauge("ports", "VM ports", host.data_plane->get_ports().get_entries().size());
     add_vm_metrics(*host.data_plane, metrics);
+    add_rule_metrics(host, metrics);
     add_fast_path_metrics(*host.data_plane, fast_path, metrics);
     add_peer_metrics(host.data_plane->summarize_peers(), metrics);
     add_counter_metrics(sources.collect_counters(), metrics);

@@ -46,6 +46,7 @@ void copy_placement(const schema::Vm& source, schema::Vm& vm) {
   vm.set_pulls_unmanaged_frames(source.pulls_unmanaged_frames());
   *vm.mutable_relay_host_addresses() = source.relay_host_addresses();
   vm.set_port_state(source.port_state());
+  vm.set_origin_host_address(source.origin_host_address());
   vm.clear_old_interface();
   vm.clear_old_port_type();
 }
@@ -523,8 +524,20 @@ class ChangePlanner {
       // A lagging host may have an earlier location of this VNI and MAC, which must be superseded.
       vm.set_version(revision_);
       vm.set_run_version(is_recovery_ ? 0 : revision_);
+      set_origin(vm);
     }
     return vm;
+  }
+
+  /// Call when `vm` has got its host without a live move.
+  void set_origin(schema::Vm& vm) const {
+    const NetworkEntry* network = inventory_.find_network(vm.vni());
+    const HostEntry* origin = network != nullptr && network->network.stateful() && !is_recovery_
+                                  ? inventory_.find_last_host(vm.vni(), vm.mac())
+                                  : nullptr;
+    const bool has_connections = origin != nullptr && !origin->host.unmanaged() &&
+                                 origin->host.address() != vm.host_address();
+    vm.set_origin_host_address(has_connections ? origin->host.address() : 0);
   }
 
   /// Returns false unless the hosts still have a move of `vm` to `destination` armed.
@@ -618,6 +631,7 @@ class ChangePlanner {
 
   void set_single_location(schema::Vm& vm, uint32_t address) const {
     protocol::relocate_vm(vm, address, revision_);
+    set_origin(vm);
     vm.clear_old_interface();
     vm.clear_old_port_type();
   }
@@ -662,6 +676,7 @@ class ChangePlanner {
                    "moving the VM to its old host with --force",
                    RequestError::kRetryLater);
     }
+    vm.clear_origin_host_address();
     protocol::arm_move(vm, destination.address(), is_ordered, revision_);
     keep_old_device(current, vm);
     add_move(vm);

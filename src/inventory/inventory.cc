@@ -83,6 +83,7 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
   tag_names_.apply_change(change);
   former_host_names_.insert(change.former_host_names().begin(), change.former_host_names().end());
   for (const std::string& name : change.removed_vms()) {
+    record_removal(name);
     erase_vm(name, dirty_keys);
     moves_.erase(name);
   }
@@ -226,6 +227,16 @@ void Inventory::record_taken_address(uint32_t host_address, const schema::TakenA
       addresses.front().clear_vni();
       addresses.front().clear_mac();
     }
+  }
+}
+
+void Inventory::record_removal(const std::string& vm_name) {
+  // A host keeps a removed VM's connections for 10 s, in which a cloud removes fewer VMs than this.
+  constexpr size_t kMaxRemovalCount = 2048;
+  if (const schema::Vm* vm = find_vm(vm_name);
+      vm != nullptr && networks_.at(vm->vni()).network.stateful()) {
+    last_hosts_.push_front({{vm->vni(), vm->mac()}, vm->host_address()});
+    last_hosts_.resize(std::min(last_hosts_.size(), kMaxRemovalCount));
   }
 }
 
@@ -518,6 +529,15 @@ const schema::Vm* Inventory::find_vm(uint32_t vni, uint64_t mac) const {
   const NetworkEntry* network = find_network(vni);
   const auto* vm = network != nullptr ? find_value(network->vms_by_mac, mac) : nullptr;
   return vm != nullptr ? *vm : nullptr;
+}
+
+const HostEntry* Inventory::find_last_host(uint32_t vni, uint64_t mac) const {
+  if (const schema::Vm* vm = find_vm(vni, mac)) {
+    return find_host(vm->host_address());
+  }
+  const auto removal = std::ranges::find(last_hosts_, std::pair(vni, mac),
+                                         [](const auto& entry) { return entry.first; });
+  return removal != last_hosts_.end() ? find_host(removal->second) : nullptr;
 }
 
 }  // namespace overlay::inventory

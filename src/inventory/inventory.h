@@ -7,6 +7,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -136,6 +137,9 @@ class Inventory {
   const NetworkEntry* find_network(uint32_t vni) const;
   const schema::Vm* find_vm(const std::string& name) const;
   const schema::Vm* find_vm(uint32_t vni, uint64_t mac) const;
+  /// The host of the VM with that address, also if it is one of the last few that were removed
+  /// from a stateful network. A snapshot lacks those.
+  const HostEntry* find_last_host(uint32_t vni, uint64_t mac) const;
 
  private:
   /// The addresses that the VMs of `change` do not have on their hosts yet, with those hosts.
@@ -143,6 +147,7 @@ class Inventory {
       const schema::InventoryChange& change) const;
   /// Does nothing unless the host at `host_address` is unmanaged and has the network's gateway.
   void record_taken_address(uint32_t host_address, const schema::TakenAddress& address);
+  void record_removal(const std::string& vm_name);
   void insert_vm(const schema::Vm& vm, DirtyKeys& dirty_keys);
   void erase_vm(const std::string& name, DirtyKeys& dirty_keys);
   /// Takes the host at `address` from the relay hosts of every VM.
@@ -167,6 +172,8 @@ class Inventory {
   std::set<uint32_t> vnis_with_former_members_;
   std::map<uint32_t, schema::VniHistory> quarantines_;
   std::set<std::string> former_host_names_;
+  /// The VNI and MAC address of each removed VM, and its host. The latest is first.
+  std::deque<std::pair<std::pair<uint32_t, uint64_t>, uint32_t>> last_hosts_;
   TagNames tag_names_;
   absl::flat_hash_set<uint32_t> vnis_with_rules_;
 };

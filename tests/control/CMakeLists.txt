@@ -3,7 +3,7 @@ overlay_add_test(control_test
     relay_edit_test.cc rule_edit_test.cc update_queue_test.cc ${PROJECT_SOURCE_DIR}/src/controller/membership/update_queue.cc
     peer_sampler_test.cc ${PROJECT_SOURCE_DIR}/src/controller/rollout/peer_sampler.cc
     ${PROJECT_SOURCE_DIR}/src/daemon/membership/table_set.cc
-  LIBRARIES overlay_inventory overlay_protocol)
+  LIBRARIES overlay_host_api overlay_inventory overlay_protocol)
 
 add_executable(mock_fleet mock_fleet.cc)
 target_link_libraries(mock_fleet PRIVATE overlay_credentials overlay_host_api overlay_inventory)

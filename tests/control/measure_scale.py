@@ -17,7 +17,7 @@ from pathlib import Path
 from control_environment import BIN_DIRECTORY, prepare_environment
 
 FLEET_PROCESS_COUNT = 3
-PHASES = ["changes", "stage", "burst", "reconnect", "rollback", "reads"]
+PHASES = ["changes", "stage", "burst", "reconnect", "rollback", "reads", "rules"]
 COUNTERS = ["snapshot_count", "resumption_count", "message_count", "received_size", "echo_count"]
 
 
@@ -139,6 +139,32 @@ class Measurement:
                           ("rollback", "switched"), ("rollback", "legacy")]:
             with self.measure_phase(" ".join(arguments[:2])) as values:
                 self.change_stage(values, *arguments)
+
+    def change_rules(self, values):
+        """Times overlayctl, from its start until every host has applied the change."""
+        times_ms = []
+        for port in range(2000, 2010):
+            for verb in ("add", "remove"):
+                start_s = time.monotonic()
+                self.cluster.run_ctl("rule", verb, "n0", "allow", "--from", 1, "--protocol", "udp",
+                                     "--ports", port, "--wait", *self.absent_options)
+                times_ms.append(round(1000 * (time.monotonic() - start_s)))
+        values.update(median_ms=sorted(times_ms)[len(times_ms) // 2], max_ms=max(times_ms))
+
+    def measure_rules(self):
+        """Adds and removes the 256th rule of the spanning network."""
+        self.cluster.run_ctl(
+            "network", "set", "n0", "--stateful", "true", "--default", "deny", "--wait",
+            *(f"--rule=allow:{index}:{index + 1}:tcp:{1000 + index}" for index in range(255)),
+            *self.absent_options)
+        with self.measure_phase("20 rule changes") as values:
+            self.change_rules(values)
+        with self.measure_phase("20 rule changes and 200 changes/s") as values:
+            with self.run_changes({}, "--rate", 200, "--duration", 10):
+                self.change_rules(values)
+        with self.measure_phase("rule list") as values:
+            values["silent_host_count"] = len(
+                self.cluster.read_json("rule", "list", "n0")["silent_hosts"])
 
     def measure_reads(self):
         with self.measure_phase("dashboard") as values:

@@ -186,5 +186,20 @@ TEST_F(RuleEditTest, ReportedVmFollowsTheValuesOfItsTagNames) {
   EXPECT_EQ(describe_rules()[0], "allow web > 10 tcp 5432,6000-6010");
 }
 
+TEST_F(RuleEditTest, VmThatChangesItsHostWithoutALiveMoveNamesTheOldOne) {
+  apply_edit("add { hosts { name: 'b' address: 0xC0000202 } }");
+  const auto get_origin = [&] { return inventory_.find_vm("web-1")->origin_host_address(); };
+  apply_edit("move_vm { name: 'web-1' host: 'b' is_cold: true }");
+  EXPECT_EQ(get_origin(), 0xC0000201);
+  apply_edit("remove_vm: 'web-1'");
+  for (int count = 0; count < 2; ++count) {
+    apply_edit(R"(add { vms { network: 'shop' host: 'a'
+                              vm { name: 'web-1' mac: 0x020000000001 guest_mtu: 1500 } } })");
+    EXPECT_EQ(get_origin(), 0xC0000202);
+  }
+  apply_edit("move_vm { name: 'web-1' host: 'b' }");
+  EXPECT_EQ(get_origin(), 0);
+}
+
 }  // namespace
 }  // namespace overlay::inventory

@@ -189,6 +189,7 @@ void TestFleet::hand_over(int host, const std::function<void(state::Engine&)>& e
 void TestFleet::restart_host(int host, wire::CodecTable codecs) {
   Host& state = get_host(host);
   state.runtime_record->start_recording(now());
+  state.shared_state = std::make_shared<datapath::SharedState>();
   state.engine = std::make_unique<datapath::Engine>(
       datapath::EngineConfig{.address = get_address(host),
                              .codecs = codecs,
@@ -196,6 +197,7 @@ void TestFleet::restart_host(int host, wire::CodecTable codecs) {
                              .incarnation = ++start_count_,
                              .dscp_classes = state.dscp_classes,
                              .hold_capacity_bytes = hold_capacity_bytes_,
+                             .shared_state = state.shared_state,
                              .runtime_record = state.runtime_record,
                              .crash_log = state.crash_log,
                              .is_starting = state.is_starting,

@@ -143,6 +143,8 @@ class TestFleet final : public datapath::Clock {
     std::shared_ptr<protocol::RuntimeRecord> runtime_record =
         std::make_shared<protocol::RuntimeRecord>();
     std::shared_ptr<datapath::CrashLog> crash_log = std::make_shared<datapath::CrashLog>();
+    /// That of `engine`.
+    std::shared_ptr<datapath::SharedState> shared_state;
     /// For the next restart_host().
     wire::DscpClasses dscp_classes;
     bool shares_kernel_port = true;

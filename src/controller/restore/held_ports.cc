@@ -22,7 +22,8 @@ struct HeldPort {
 
 class PortMerger {
  public:
-  PortMerger(const FleetState& state, schema::InventorySpec& spec) : spec_(spec) {
+  PortMerger(const FleetState& state, schema::InventorySpec& spec)
+      : spec_(spec), tag_names_(spec.tag_names()) {
     for (const schema::Network& network : spec.networks()) {
       networks_[network.vni()] = &network;
       vnis_by_name_[network.name()] = network.vni();
@@ -46,8 +47,8 @@ class PortMerger {
     for (const auto& [key, held] : ports_) {
       if (const schema::Network* network = find_or_add_network(held)) {
         schema::VmSpec& added = *spec_.add_vms();
-        *added.mutable_vm() = inventory::apply_reported_port(
-            inventory::make_reported_vm(*held.port), *network, *held.port);
+        *added.mutable_vm() =
+            apply_port(inventory::make_reported_vm(*held.port), *network, *held.port);
         added.set_network(network->name());
         added.set_host(held.host_name);
       }
@@ -55,6 +56,23 @@ class PortMerger {
   }
 
  private:
+  /// Unlike an agent's, a held `port` has the values of its tag names, as its last tags. The VM
+  /// keeps the names unless the recovery gives them other values. Its agent then reports them
+  /// again.
+  schema::Vm apply_port(schema::Vm vm, const schema::Network& network,
+                        schema::ReportedPort port) const {
+    const auto names = std::exchange(*port.mutable_tag_names(), {});
+    vm = inventory::apply_reported_port(std::move(vm), network, port);
+    if (vm.is_reported() && network.accepts_libvirt_tags() && names.size() <= vm.tags_size() &&
+        std::equal(names.begin(), names.end(), vm.tags().end() - names.size(),
+                   [&](const std::string& name, uint32_t tag) {
+                     return tag_names_.find_value(name) == tag;
+                   })) {
+      *vm.mutable_reported_tag_names() = names;
+    }
+    return vm;
+  }
+
   void add_host(const std::string& name, const schema::HeldPorts& tables) {
     host_names_.insert(name);
     for (const schema::ReportedPort& port : tables.ports()) {
@@ -83,8 +101,7 @@ class PortMerger {
     if (held.host_name == listed.host() || !held_keys_.contains({listed.host(), key})) {
       listed.set_host(held.host_name);
       listed.mutable_vm()->clear_interface();
-      *listed.mutable_vm() =
-          inventory::apply_reported_port(listed.vm(), *networks_.at(key.first), *held.port);
+      *listed.mutable_vm() = apply_port(listed.vm(), *networks_.at(key.first), *held.port);
     }
     return true;
   }
@@ -105,6 +122,7 @@ class PortMerger {
   }
 
   schema::InventorySpec& spec_;
+  const inventory::TagNames tag_names_;
   std::map<uint32_t, const schema::Network*> networks_;
   std::map<std::string, uint32_t> vnis_by_name_;
   /// The hosts whose tables count.

@@ -160,6 +160,7 @@ void TableSet::add_held_ports(schema::Hello& hello) const {
     port.set_guest_mtu(vm.guest_mtu());
     if (vm.is_reported()) {
       *port.mutable_tags() = vm.tags();
+      *port.mutable_tag_names() = vm.reported_tag_names();
     }
   }
 }

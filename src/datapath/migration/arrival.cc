@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "datapath/migration/moved_connections.h"
 #include "wire/directed_copy.h"
 
 namespace overlay::datapath {
@@ -68,6 +69,7 @@ bool Arrival::is_late(const ValidatedFrame& frame, wire::MacAddress sender) cons
 }
 
 void Arrival::apply_batch(const wire::TransferBatch& batch) {
+  read_connections(moves_.engine, vm_.key, batch);
   // The batch may have a source's frames from its new host, so its old one must get no grant.
   for (const wire::VmLocation& message : batch.status().locations()) {
     const VmKey key = {vm_.key.vni, message.mac()};

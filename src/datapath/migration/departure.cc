@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "datapath/migration/moved_connections.h"
 #include "protocol/migration/move_timer.h"
 #include "wire/directed_copy.h"
 
@@ -13,6 +14,8 @@ constexpr protocol::Duration kPortTimeout = protocol::kMoveTimeout / 4;
 /// Applies if the control thread is late in lifting a shaper. The port has a shorter one from then.
 constexpr protocol::Duration kShaperTimeout = protocol::kMoveTimeout * 2 / 3;
 constexpr protocol::Duration kShaperPollInterval = std::chrono::milliseconds(1);
+/// More than a move has.
+constexpr uint64_t kMaxBatchCount = 1 << 20;
 
 }  // namespace
 
@@ -135,6 +138,12 @@ void Departure::update_transfer() {
     // After the retirement, the guest's newer frames have left its new host.
     if (!has_started() && vm_.placement.get_current().previous_host != 0) {
       take_unsent_frames(batch);
+    }
+    // A reader counts its ID up from a random value. A new one may follow a crash of its host.
+    if (const uint64_t reader_id = writer_.get_state().request().reader_id();
+        !informed_reader_id_ || reader_id - *informed_reader_id_ > kMaxBatchCount) {
+      informed_reader_id_ = reader_id;
+      write_connections(engine, vm_.key, batch);
     }
     if (lease_end_times_.empty()) {
       read_lease_holders();

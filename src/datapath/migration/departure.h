@@ -38,6 +38,8 @@ class Departure {
   std::map<wire::Ipv4Address, protocol::Time> lease_end_times_;
   protocol::Time port_deadline_ = protocol::kNever;
   unsigned pull_attempt_ = 0;
+  /// The reader_id of the pull that was last answered with the connections.
+  std::optional<uint64_t> informed_reader_id_;
 };
 
 }  // namespace overlay::datapath

@@ -130,13 +130,18 @@ void MoveContext::send_notice(const Vm& vm, wire::Ipv4Address host, unsigned att
 
 void MoveContext::send_chunks(const Vm& vm, protocol::TransferWriter& writer,
                               unsigned pull_attempt) {
+  send_chunks(vm.host, make_move_message(vm, nullptr, pull_attempt), writer);
+}
+
+void MoveContext::send_chunks(wire::Ipv4Address host, const wire::MoveMessage& header,
+                              protocol::TransferWriter& writer) {
   const protocol::Duration resend_interval =
-      tables.get_or_add_peer(vm.host).get_session().get_round_trip().get_timeout(0, engine.now);
+      tables.get_or_add_peer(host).get_session().get_round_trip().get_timeout(0, engine.now);
   for (wire::TransferChunk& chunk : writer.poll_chunks(resend_interval, engine.now)) {
-    wire::MoveMessage message = make_move_message(
-        vm, nullptr, std::max(pull_attempt, writer.is_resending() ? kRandomPathAttempt : 0));
+    wire::MoveMessage message = header;
+    message.set_attempt(std::max(header.attempt(), writer.is_resending() ? kRandomPathAttempt : 0));
     *message.mutable_chunk() = std::move(chunk);
-    send_message(vm.host, std::move(message));
+    send_message(host, std::move(message));
   }
 }
 

@@ -100,6 +100,9 @@ struct MoveContext {
                    const Vm* source = nullptr);
   /// Sends the chunks that are due from `writer` to the host of `vm`.
   void send_chunks(const Vm& vm, protocol::TransferWriter& writer, unsigned pull_attempt);
+  /// The same to `host`, each in a copy of `header`, which has the attempt of the pull.
+  void send_chunks(wire::Ipv4Address host, const wire::MoveMessage& header,
+                   protocol::TransferWriter& writer);
   /// Sends `reply` once every worker has applied what has been published so far.
   void send_reply(wire::Ipv4Address host, wire::MoveMessage reply);
   /// Sends what is batched, and the replies that need not wait any more.

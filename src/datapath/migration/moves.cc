@@ -204,6 +204,9 @@ void Moves::restore_retirement(const schema::MoveReport& move) {
 }
 
 void Moves::apply_tables(const schema::TableUpdate& update) {
+  if (moves_.engine.config.worker_index == 0) {
+    cold_transfers_.start_pulls(update);
+  }
   moves_.tables.apply(update, *this);
   for (const schema::MoveReport& move : update.retired_moves()) {
     restore_retirement(move);
@@ -388,6 +391,12 @@ void Moves::answer_location(wire::Ipv4Address sender, const wire::MoveMessage& m
 }
 
 void Moves::dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& message) {
+  if (message.is_for_connections()) {
+    if (moves_.engine.config.worker_index == 0) {
+      cold_transfers_.on_message(sender, message);
+    }
+    return;
+  }
   if (message.has_pulled_until() && sender == moves_.get_address()) {
     unmanaged_senders_.on_pulled({message.vni(), message.vm().mac()},
                                  protocol::read_time(message.pulled_until()));
@@ -445,6 +454,7 @@ void Moves::update_moves() {
   }
   unmanaged_senders_.update_streams();
   removed_ports_.expire_frames();
+  cold_transfers_.update_transfers();
   for (auto& [key, port] : ports_) {
     port.update_moves();
   }

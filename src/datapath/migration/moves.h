@@ -8,6 +8,7 @@
 #include "datapath/adopted/unmanaged_senders.h"
 #include "datapath/message_handler.h"
 #include "datapath/migration/move_notices.h"
+#include "datapath/migration/moved_connections.h"
 #include "datapath/migration/moving_port.h"
 #include "datapath/migration/removed_ports.h"
 
@@ -107,6 +108,7 @@ class Moves final : public VmListener, public MessageHandler {
   UnmanagedSenders unmanaged_senders_{moves_};
   StaleEntryRelay relay_{moves_};
   RemovedPorts removed_ports_{moves_};
+  ColdTransfers cold_transfers_{moves_};
   std::set<VmKey> moving_vms_;
   std::map<VmKey, MovingPort> ports_;
   /// The networks of which a VM has changed since follow_tables().

@@ -33,7 +33,8 @@ void TransferWriter::on_pull(const wire::PullRequest& request) {
 void TransferWriter::write_batch(wire::TransferBatch batch) {
   batch.mutable_status()->set_sync_id(state_.request().sync_id());
   const std::string status = batch.status().SerializeAsString();
-  if (std::exchange(last_status_, status) != status || has_frames(batch)) {
+  if (std::exchange(last_status_, status) != status || has_frames(batch) ||
+      !batch.connection_words().empty()) {
     state_.set_batch_id(state_.batch_id() + 1);
     state_.set_batch(batch.SerializeAsString());
     state_.set_has_written(true);

@@ -24,7 +24,7 @@ class TransferWriter {
 
   void on_pull(const wire::PullRequest& request);
   bool has_batch() const { return !state_.batch().empty(); }
-  /// Call only without has_batch(). Does nothing if `batch` has no frames and the last status.
+  /// Call only without has_batch(). Does nothing if `batch` has only the last status.
   void write_batch(wire::TransferBatch batch);
   /// Returns the new chunks that the window permits. After a pull, it adds those that have been
   /// unacknowledged for `resend_interval`, and returns at least one.
