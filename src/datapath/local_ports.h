@@ -5,11 +5,11 @@
 #include "datapath/delivery_scheduler.h"
 #include "datapath/guest_input.h"
 #include "datapath/policy/rule_enforcer.h"
+#include "datapath/remote_host.h"
 
 namespace overlay::datapath {
 
 class KernelSource;
-class Peer;
 struct Vm;
 
 /// A broadcast whose copies for other hosts leave over several polls of its port.
@@ -17,7 +17,7 @@ struct PartialBroadcast {
   std::vector<uint8_t> frame;
   uint32_t broadcast_id = 0;
   /// Those that have no copy yet. Empty if there is no such broadcast.
-  std::vector<Peer*> peers;
+  std::vector<PeerPointer> peers;
 };
 
 /// A local VM's side of the pipeline. It exists while the VM is in the tables or has a device.

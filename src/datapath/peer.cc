@@ -235,7 +235,7 @@ void Peer::run_path_check() {
 void Peer::reset_heartbeat_countdown() {
   frame_rate_.add_frames(
       kHeartbeatFrameCount - std::exchange(heartbeat_countdown_, kHeartbeatFrameCount),
-      context_.now);
+      context_.sum_format_counters(kSentVxlan), context_.now);
 }
 
 bool Peer::request_early_report(wire::Format format) {
@@ -473,10 +473,7 @@ void Peer::request_answer(bool do_frames_wait) {
   }
 }
 
-void Peer::purge_network(uint32_t vni) {
-  size_losses_.purge_network(vni);
-  context_.sent_packets.purge_network(vni, context_.now);
-}
+void Peer::purge_network(uint32_t vni) { size_losses_.purge_network(vni); }
 
 void Peer::start_probe(uint32_t lane_count) {
   survey_.start_survey(context_.policy.build_formats, lane_count, lanes_, context_.now);

@@ -122,7 +122,8 @@ void Peer::on_offloaded_frames(uint8_t lane, uint32_t frame_count, Time sent_at)
   if (frame_count < heartbeat_countdown_) {
     heartbeat_countdown_ -= frame_count;
   } else {
-    frame_rate_.add_frames(frame_count - std::exchange(heartbeat_countdown_, 0), context_.now);
+    frame_rate_.add_frames(frame_count - std::exchange(heartbeat_countdown_, 0),
+                           context_.sum_format_counters(kSentVxlan), context_.now);
     on_heartbeat_due(format);
   }
 }

@@ -113,9 +113,10 @@ void Pipeline::prefetch_sources(std::span<const DecodedPacket> batch) const {
   std::array<Source, kBatchSize> sources;
   size_t count = 0;
   for (const DecodedPacket& decoded : batch) {
-    if (decoded.source != nullptr && decoded.source->peer != nullptr) {
-      decoded.source->peer->prefetch_for_receive<0>(*decoded.packet);
-      sources[count++] = {decoded.source->peer, decoded.packet};
+    if (const Peer* peer =
+            decoded.source != nullptr ? decoded.source->peer.get_resolved_peer() : nullptr) {
+      peer->prefetch_for_receive<0>(*decoded.packet);
+      sources[count++] = {peer, decoded.packet};
     }
   }
   for (const auto& [peer, packet] : std::span(sources).first(count)) {
@@ -281,7 +282,8 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
     is_source_inferred = resolved.is_source_inferred;
     needs_notice = resolved.needs_notice;
   }
-  Peer* peer = source != nullptr && source->host == packet.source ? source->peer : nullptr;
+  Peer* peer =
+      source != nullptr && source->host == packet.source ? source->peer.get_peer() : nullptr;
   if (peer == nullptr) [[unlikely]] {
     peer = tables.find_peer(packet.source);
     if (peer == nullptr || source == nullptr || !source->placement.may_send_from(packet.source)) {

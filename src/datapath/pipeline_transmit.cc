@@ -152,9 +152,11 @@ void Pipeline::prefetch_destinations(std::span<Vm* const> destinations) const {
   std::array<Flow, kBatchSize> flows;
   size_t count = 0;
   for (size_t index = 0; index < destinations.size(); ++index) {
-    if (destinations[index] != nullptr && destinations[index]->peer != nullptr) {
-      destinations[index]->peer->prefetch_for_send<0>(flows_[index].hash);
-      flows[count++] = {destinations[index]->peer, flows_[index].hash};
+    if (const Peer* peer = destinations[index] != nullptr
+                               ? destinations[index]->peer.get_resolved_peer()
+                               : nullptr) {
+      peer->prefetch_for_send<0>(flows_[index].hash);
+      flows[count++] = {peer, flows_[index].hash};
     }
   }
   for (const auto& [peer, hash] : std::span(flows).first(count)) {

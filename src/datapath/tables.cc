@@ -26,13 +26,14 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
       set_unmanaged(host.unmanaged());
       continue;
     }
-    std::unique_ptr<Peer>& peer = peers_[host.address()];
-    if (!peer) {
-      peer = create_peer(host.address());
+    std::unique_ptr<RemoteHost>& remote = hosts_[host.address()];
+    if (!remote) {
+      remote = create_host(host.address());
       have_peers_changed = true;
     }
-    have_peers_changed |= configure_peer(*peer, host);
-    listed_hosts_[host.address()] = host;
+    const RemoteHost::Entry entry = {host.underlay_mtu(), host.unmanaged(), host.exempt()};
+    have_peers_changed |= configure_host(*remote, entry);
+    remote->entry = entry;
   }
   have_peers_changed |= expire_owner_overrides();
   if (have_peers_changed) {
@@ -55,11 +56,33 @@ void Tables::apply(const schema::TableUpdate& update, VmListener& listener) {
                  [&](const auto& entry) { return !is_plausible(entry.first, entry.second); });
 }
 
-bool Tables::configure_peer(Peer& peer, schema::Host host) {
-  host.set_unmanaged(has_missed_hand_back(host.address()) || host.unmanaged());
-  const bool has_owner_changed = peer.is_unmanaged() != host.unmanaged();
-  peer.configure(host);
-  return has_owner_changed;
+bool Tables::configure_host(RemoteHost& host, RemoteHost::Entry entry) {
+  entry.is_unmanaged |= has_missed_hand_back(host.get_address());
+  return host.configure_peer(entry);
+}
+
+std::unique_ptr<Peer> Tables::create_peer(wire::Ipv4Address address) {
+  auto peer = staged_ && staged_->peers.contains(address)
+                  ? std::move(staged_->peers.extract(address).mapped())
+                  : std::make_unique<Peer>(context_, transmitter_, schedule_, *this, address);
+  peers_[address] = peer.get();
+  return peer;
+}
+
+void Tables::create_all_peers() {
+  for (const wire::Ipv4Address address : list_host_addresses()) {
+    find_host(address)->get_peer();
+  }
+}
+
+std::vector<wire::Ipv4Address> Tables::list_host_addresses() const {
+  std::vector<wire::Ipv4Address> addresses;
+  addresses.reserve(hosts_.size());
+  for (const auto& [address, host] : hosts_) {
+    addresses.push_back(address);
+  }
+  std::ranges::sort(addresses);
+  return addresses;
 }
 
 void Tables::override_owner(Peer& peer, bool is_unmanaged, uint64_t revision) {
@@ -78,8 +101,8 @@ bool Tables::expire_owner_overrides() {
     if (expiry_revision > revision_) {
       return false;
     }
-    if (const auto listed = listed_hosts_.find(address); listed != listed_hosts_.end()) {
-      has_owner_changed |= configure_peer(*peers_.at(address), listed->second);
+    if (RemoteHost* host = find_host(address); host != nullptr && host->entry) {
+      has_owner_changed |= configure_host(*host, *host->entry);
     }
     return true;
   });
@@ -113,7 +136,7 @@ schema::TableUpdate Tables::get_removals(const schema::TableUpdate& snapshot) co
   }
 
   schema::TableUpdate removals;
-  for (const auto& [address, peer] : peers_) {
+  for (const wire::Ipv4Address address : list_host_addresses()) {
     if (!addresses.contains(address)) {
       removals.add_removed_hosts(address);
     }
@@ -143,16 +166,21 @@ void Tables::remove_entries(const schema::TableUpdate& update, VmListener& liste
     remove_network(vni, listener);
   }
   for (wire::Ipv4Address address : update.removed_hosts()) {
-    listed_hosts_.erase(address);
+    RemoteHost* host = find_host(address);
     // Tables from before a move may lack the VM's new host.
     if (std::ranges::none_of(learned_locations_, [&](const auto& entry) {
           return entry.second.version > revision_ && entry.second.host == address;
         })) {
       on_peer_removed(address);
-      if (Peer* peer = find_peer(address)) {
+      if (Peer* peer = host != nullptr ? host->find_peer() : nullptr) {
         peer->revoke_offloaded_lanes();
       }
       peers_.erase(address);
+      hosts_.erase(address);
+    } else if (host != nullptr) {
+      // Without an entry, nothing could configure it later.
+      host->get_peer();
+      host->entry.reset();
     }
   }
 }
@@ -161,7 +189,7 @@ Peer& Tables::get_or_add_peer(wire::Ipv4Address address) {
   if (Peer* peer = find_peer(address)) {
     return *peer;
   }
-  Peer& peer = *(peers_[address] = create_peer(address));
+  Peer& peer = (hosts_[address] = create_host(address))->get_peer();
   peer.configure({});
   link_peers();
   return peer;
@@ -247,6 +275,7 @@ void Tables::remove_network(uint32_t vni, VmListener& listener) {
   // The VNI may be given to another tenant, so nothing of this one may leave later.
   context_.hold_pool.drop_if([&](const HeldFrame& frame) { return frame.owner.vni == vni; },
                              kDropUnknownDestination);
+  context_.sent_packets.purge_network(vni, context_.now);
   for (const auto& [address, peer] : peers_) {
     peer->purge_network(vni);
   }
@@ -311,7 +340,7 @@ void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& li
   }
   listener.on_placement_changing(vm, placement);
   vm.host = placement.get_current().host;
-  vm.peer = find_peer(vm.host);
+  vm.peer = PeerPointer(find_host(vm.host));
   vm.is_moving = placement.is_moving();
   vm.is_routed = !placement.is_settled() || role == protocol::PortRole::kArmed;
   vm.needs_grants = !placement.is_settled();
@@ -392,7 +421,7 @@ void Tables::link_peers(bool skips_staged_networks) {
       continue;
     }
     for (const auto& [mac, vm] : network->vms) {
-      vm->peer = find_peer(vm->host);
+      vm->peer = PeerPointer(find_host(vm->host));
     }
   }
 }
@@ -403,6 +432,9 @@ void Tables::set_unmanaged(bool is_unmanaged) {
   constexpr protocol::Duration kHandBackDuration = std::chrono::milliseconds(500);
   if (std::exchange(context_.is_unmanaged, is_unmanaged) == is_unmanaged) {
     return;
+  }
+  if (!is_unmanaged || context_.policy.is_joined) {
+    create_all_peers();
   }
   if (is_unmanaged) {
     context_.taken_over_at = protocol::kNever;
@@ -454,8 +486,8 @@ void Tables::update_members(Network& network) const {
   std::set<wire::Ipv4Address> addresses;
   std::set<wire::Ipv4Address> directed_addresses;
   const auto is_unmanaged = [&](wire::Ipv4Address address) {
-    const Peer* peer = find_peer(address);
-    return peer != nullptr && peer->is_unmanaged();
+    const RemoteHost* host = find_host(address);
+    return host != nullptr && host->is_unmanaged();
   };
   for (const auto& [mac, vm] : network.vms) {
     addresses.insert({vm->host, vm->placement.get_unordered_host()});
@@ -484,8 +516,9 @@ void Tables::update_members(Network& network) const {
   }
   network.peers.clear();
   for (wire::Ipv4Address address : addresses) {
-    if (Peer* peer = find_peer(address); peer != nullptr && !directed_addresses.contains(address)) {
-      network.peers.push_back(peer);
+    if (RemoteHost* host = find_host(address);
+        host != nullptr && !directed_addresses.contains(address)) {
+      network.peers.emplace_back(host);
     }
   }
 }

@@ -3,9 +3,11 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "datapath/local_ports.h"
 #include "datapath/membership/extra_addresses.h"
-#include "datapath/peer.h"
+#include "datapath/remote_host.h"
 #include "datapath/vm_index.h"
 #include "policy/policy.h"
 #include "protocol/migration/placement.h"
@@ -18,11 +20,9 @@ struct Network;
 struct alignas(64) Vm {
   /// Frames for the VM go to `peer` or, if that is null, to `port`. Both are null if its host is
   /// unknown. A VM that is moving to or from this host has both.
-  Peer* peer = nullptr;
+  PeerPointer peer;
   LocalPort* port = nullptr;
   Network* network = nullptr;
-  /// Only for local VMs.
-  std::shared_ptr<const Encapsulation> encapsulation;
   /// These four follow from `placement`.
   wire::Ipv4Address host = 0;
   bool is_moving = false;
@@ -31,6 +31,8 @@ struct alignas(64) Vm {
   /// So does every frame for it.
   bool needs_grants = false;
   VmKey key;
+  /// Only for local VMs.
+  std::shared_ptr<const Encapsulation> encapsulation;
   std::vector<uint32_t> tags;
   std::vector<wire::MacAddress> extra_macs;
   protocol::Placement placement;
@@ -51,7 +53,7 @@ struct Network {
   /// Receivers of a broadcast, derived from `vms` by Tables::update_members().
   bool are_members_current = false;
   std::vector<Vm*> local_vms;
-  std::vector<Peer*> peers;
+  std::vector<PeerPointer> peers;
   /// VMs that get a copy of their own: those that have not settled, and those that share a remote
   /// host with one. Their hosts are not in `peers`.
   std::vector<Vm*> directed_vms;
@@ -110,10 +112,17 @@ class Tables {
   /// True if a VM of this host may send from another address than its primary one.
   bool has_local_further_addresses() const;
 
-  Peer* find_peer(wire::Ipv4Address address) const {
-    const auto entry = peers_.find(address);
-    return entry == peers_.end() ? nullptr : entry->second.get();
+  RemoteHost* find_host(wire::Ipv4Address address) const {
+    const auto entry = hosts_.find(address);
+    return entry == hosts_.end() ? nullptr : entry->second.get();
   }
+  /// Null only for an unknown host: it creates the Peer of a known one.
+  Peer* find_peer(wire::Ipv4Address address) const {
+    RemoteHost* host = find_host(address);
+    return host != nullptr ? &host->get_peer() : nullptr;
+  }
+  /// In ascending order.
+  std::vector<wire::Ipv4Address> list_host_addresses() const;
 
   /// A VM can move to a host that the tables do not list yet.
   Peer& get_or_add_peer(wire::Ipv4Address address);
@@ -125,6 +134,7 @@ class Tables {
 
   uint64_t get_revision() const { return revision_; }
   const auto& get_networks() const { return networks_; }
+  /// Those that have been created, which includes all unmanaged and exempt ones.
   const auto& get_peers() const { return peers_; }
   const schema::WitnessList& get_witness_list() const { return witness_list_; }
   void update_members(Network& network) const;
@@ -140,12 +150,16 @@ class Tables {
   std::function<void(wire::Ipv4Address)> on_peer_removed = [](wire::Ipv4Address) {};
 
  private:
+  friend class RemoteHost;
+
   struct StagedEntries {
     uint64_t revision = 0;
     /// The progress through the update's `hosts` and `vms`.
     int host_count = 0;
     std::vector<bool> is_vm_staged;
-    absl::btree_map<wire::Ipv4Address, std::unique_ptr<Peer>> peers;
+    absl::flat_hash_map<wire::Ipv4Address, std::unique_ptr<RemoteHost>> hosts;
+    /// For the unmanaged ones of `hosts`, which need them at once.
+    absl::flat_hash_map<wire::Ipv4Address, std::unique_ptr<Peer>> peers;
     absl::btree_map<uint32_t, std::unique_ptr<Network>> networks;
     /// The successor of `vm_index_`.
     VmIndex<Vm> vm_index;
@@ -156,9 +170,12 @@ class Tables {
   /// Adds the staged networks, whose VNIs stay in `staged_`. It is left empty unless it is complete
   /// for `update`.
   void commit_staged_entries(const schema::TableUpdate& update);
+  std::unique_ptr<RemoteHost> create_host(wire::Ipv4Address address);
+  /// Adds the result to `peers_`.
   std::unique_ptr<Peer> create_peer(wire::Ipv4Address address);
-  /// Applies the entry `host`. Returns true if that changes whether `peer` is unmanaged.
-  bool configure_peer(Peer& peer, schema::Host host);
+  void create_all_peers();
+  /// Returns true if `entry` changes whether `host` is unmanaged.
+  bool configure_host(RemoteHost& host, RemoteHost::Entry entry);
   /// Replaces the owner in the entry of `peer` until the tables reach `revision`.
   void override_owner(Peer& peer, bool is_unmanaged, uint64_t revision);
   /// Restores the entries whose override has expired, because an update omits an unchanged entry.
@@ -183,9 +200,9 @@ class Tables {
   Transmitter& transmitter_;
   PeerSchedule& schedule_;
   LocalPorts& ports_;
-  absl::btree_map<wire::Ipv4Address, std::unique_ptr<Peer>> peers_;
-  /// The entries of those `peers_` that the tables list.
-  absl::flat_hash_map<wire::Ipv4Address, schema::Host> listed_hosts_;
+  absl::flat_hash_map<wire::Ipv4Address, std::unique_ptr<RemoteHost>> hosts_;
+  /// A peer can be created during an iteration, which std::map allows.
+  std::map<wire::Ipv4Address, Peer*> peers_;
   /// By peer: the `revision` of override_owner().
   absl::btree_map<wire::Ipv4Address, uint64_t> owner_override_revisions_;
   absl::btree_map<uint32_t, std::unique_ptr<Network>> networks_;

@@ -46,8 +46,12 @@ bool Tables::stage_slice(const schema::TableUpdate& update) {
     for (const int end = std::min(index + kHostsPerSlice, update.hosts_size()); index < end;
          ++index) {
       const wire::Ipv4Address address = update.hosts(index).address();
-      if (address != context_.config.address && !peers_.contains(address)) {
-        staged_->peers[address] = create_peer(address);
+      if (address != context_.config.address && !hosts_.contains(address)) {
+        staged_->hosts[address] = create_host(address);
+        if (update.hosts(index).unmanaged()) {
+          staged_->peers[address] =
+              std::make_unique<Peer>(context_, transmitter_, schedule_, *this, address);
+        }
       }
     }
     return false;
@@ -64,17 +68,18 @@ bool Tables::stage_vm(const schema::Vm& entry) {
   const auto network = staged_->networks.find(entry.vni());
   protocol::Placement placement(entry);
   const wire::Ipv4Address host = placement.get_current().host;
-  const auto staged_peer = staged_->peers.find(host);
-  Peer* peer = staged_peer != staged_->peers.end() ? staged_peer->second.get() : find_peer(host);
+  const auto staged_host = staged_->hosts.find(host);
+  RemoteHost* remote =
+      staged_host != staged_->hosts.end() ? staged_host->second.get() : find_host(host);
   // Any other VM has effects beyond its own entry.
-  if (network == staged_->networks.end() || peer == nullptr ||
+  if (network == staged_->networks.end() || remote == nullptr ||
       network->second->vms.contains(entry.mac()) || placement.is_moving() ||
       placement.awaits_acknowledgements() || entry.is_gateway() || entry.extra_macs_size() != 0 ||
       entry.tags_size() > int{wire::kMaxTagCount}) {
     return false;
   }
   Vm& vm = *(network->second->vms[entry.mac()] = std::make_unique<Vm>());
-  vm.peer = peer;
+  vm.peer = PeerPointer(remote);
   vm.network = network->second.get();
   vm.host = host;
   vm.key = {entry.vni(), entry.mac()};
@@ -84,12 +89,12 @@ bool Tables::stage_vm(const schema::Vm& entry) {
   return true;
 }
 
-std::unique_ptr<Peer> Tables::create_peer(wire::Ipv4Address address) {
-  // Staged VMs point to a staged peer.
-  if (staged_ && staged_->peers.contains(address)) {
-    return std::move(staged_->peers.extract(address).mapped());
+std::unique_ptr<RemoteHost> Tables::create_host(wire::Ipv4Address address) {
+  // Staged VMs point to a staged host.
+  if (staged_ && staged_->hosts.contains(address)) {
+    return std::move(staged_->hosts.extract(address).mapped());
   }
-  return std::make_unique<Peer>(context_, transmitter_, schedule_, *this, address);
+  return std::make_unique<RemoteHost>(*this, address);
 }
 
 void Tables::commit_staged_entries(const schema::TableUpdate& update) {

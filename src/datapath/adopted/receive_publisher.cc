@@ -151,17 +151,22 @@ void ReceivePublisher::update_peers() {
   for (ReceivePeer& entry : maps_.tables->peers) {
     if (const wire::Ipv4Address address = std::atomic_ref(entry.address).load(); address == 0) {
       continue;
-    } else if (Peer* peer = tables_.find_peer(address)) {
-      update_peer(*peer, entry);
+    } else if (const RemoteHost* host = tables_.find_host(address)) {
+      update_peer(*host, entry);
     } else {
       maps_.remove_peer(entry);
     }
   }
 }
 
-void ReceivePublisher::update_peer(Peer& peer, ReceivePeer& entry) const {
-  std::atomic_ref(entry.accepts_kernel_ports)
-      .store(responder_.accepts(peer.get_inbound(), wire::kVxlan) ? 1 : 0);
+void ReceivePublisher::update_peer(const RemoteHost& host, ReceivePeer& entry) const {
+  Peer* peer = host.find_peer();
+  const bool accepts_kernel_ports =
+      peer != nullptr ? responder_.accepts(peer->get_inbound(), wire::kVxlan)
+                      : responder_.accepts(protocol::InboundPeer(*context_.config.runtime_record,
+                                                                 host.get_address()),
+                                           wire::kVxlan);
+  std::atomic_ref(entry.accepts_kernel_ports).store(accepts_kernel_ports ? 1 : 0);
 }
 
 std::optional<ReceiveSource> ReceivePublisher::make_source(const Vm& vm) {
@@ -178,7 +183,7 @@ std::optional<ReceiveSource> ReceivePublisher::make_source(const Vm& vm) {
   if (peer == nullptr) {
     return source;
   }
-  update_peer(*vm.peer, *peer);
+  update_peer(vm.peer.get_host(), *peer);
   source.host = vm.host;
   source.peer_index = peer - maps_.tables->peers.data();
   if (const wire::Codec* codec = context_.config.codecs[wire::kGeneve]) {

@@ -42,7 +42,7 @@ class ReceivePublisher {
   /// For the networks from `first_vni` to `last_vni`, in which anything may have changed.
   void follow_networks(uint32_t first_vni, uint32_t last_vni);
   void update_peers();
-  void update_peer(Peer& peer, ReceivePeer& entry) const;
+  void update_peer(const RemoteHost& host, ReceivePeer& entry) const;
   std::optional<ReceiveSource> make_source(const Vm& vm);
   void update_source(VmKey key);
   void update_destination(VmKey key);

@@ -72,12 +72,10 @@ void LeaseReleases::update_closing_formats() {
     if (!wire::has_format(formats, format)) {
       holders_.stop_closing(format);
     } else if (!wire::has_format(previous_formats, format)) {
-      std::vector<wire::Ipv4Address> managed_peers;
-      for (const auto& [address, peer] : tables_.get_peers()) {
-        if (!peer->is_unmanaged()) {
-          managed_peers.push_back(address);
-        }
-      }
+      std::vector<wire::Ipv4Address> managed_peers = tables_.list_host_addresses();
+      std::erase_if(managed_peers, [&](wire::Ipv4Address address) {
+        return tables_.find_host(address)->is_unmanaged();
+      });
       holders_.start_closing(format, managed_peers, context_.now);
     }
   }
@@ -121,9 +119,9 @@ bool LeaseReleases::drain_all_peers(wire::Format format) {
     return true;
   }
   bool is_drained = true;
-  for (const auto& [address, peer] : tables_.get_peers()) {
+  for (const wire::Ipv4Address address : tables_.list_host_addresses()) {
     is_drained &= !held_leases_.may_have_frames_in_flight(address, format, context_.now) ||
-                  peer->release_format(format, protocol::kDistantPast);
+                  tables_.find_peer(address)->release_format(format, protocol::kDistantPast);
   }
   return is_drained;
 }

@@ -43,6 +43,9 @@ wire::MoveMessage make_location_message(VmKey vm, const protocol::Location& loca
 bool is_same_location(const wire::VmLocation& location, const Vm& vm);
 /// False for an unmanaged host, whose frames need no grant. `peer` may be null.
 inline bool uses_routes(const Peer* peer) { return peer == nullptr || !peer->is_unmanaged(); }
+inline bool uses_routes(const PeerPointer& peer) {
+  return peer == nullptr || !peer.get_host().is_unmanaged();
+}
 inline bool is_on_unmanaged_host(const Vm& vm) { return !uses_routes(vm.peer); }
 
 /// What the parts of one worker's moves share: their view of the host, and their outbox.

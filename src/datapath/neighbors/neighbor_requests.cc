@@ -108,8 +108,9 @@ bool NeighborRequests::continue_flood(DirectedRequest& request, size_t max_host_
   Network& network = *source->network;
   tables_.update_members(network);
   const ValidatedFrame frame = ValidatedFrame::from_bytes(request.frame);
-  auto peer =
-      std::ranges::upper_bound(network.peers, *request.last_flooded_host, {}, &Peer::get_address);
+  auto peer = std::ranges::upper_bound(
+      network.peers, *request.last_flooded_host, {},
+      [](const PeerPointer& entry) { return entry.get_host().get_address(); });
   for (; max_host_count != 0 && peer != network.peers.end(); --max_host_count, ++peer) {
     request.last_flooded_host = (*peer)->get_address();
     if (request.last_flooded_host != request.asked_host) {

@@ -25,6 +25,8 @@ Backlog::~Backlog() {
 }
 
 Backlog::NetworkQueue& Backlog::get_queue(size_t lane, uint32_t vni) {
+  lanes_.resize(wire::kLaneCount);
+  has_queues_ = true;
   NetworkQueue& network = lanes_[lane].networks[vni];
   if (network.queue.empty()) {
     network.queue.group = &group_;
@@ -35,11 +37,15 @@ Backlog::NetworkQueue& Backlog::get_queue(size_t lane, uint32_t vni) {
 }
 
 bool Backlog::has_frames(size_t lane) const {
-  return std::ranges::any_of(lanes_[lane].networks,
+  return group_.frame_count != 0 &&
+         std::ranges::any_of(lanes_[lane].networks,
                              [](const auto& entry) { return !entry.second.queue.empty(); });
 }
 
 void Backlog::visit_queues(size_t lane, const std::function<void(const HoldQueue&)>& visit) const {
+  if (group_.frame_count == 0) {
+    return;
+  }
   for (const auto& [vni, network] : lanes_[lane].networks) {
     if (!network.queue.empty()) {
       visit(network.queue);
@@ -118,6 +124,7 @@ void Backlog::append_frames(size_t lane, HoldQueue& frames) {
 }
 
 void Backlog::add_lost_frames(size_t lane, HoldQueue& frames) {
+  lanes_.resize(wire::kLaneCount);
   lanes_[lane].lost_before = context_.now;
   std::vector<HeldFrame*> lost_frames;
   while (!frames.empty()) {
@@ -152,10 +159,12 @@ bool Backlog::start_release(const protocol::PeerSession& session) {
   can_reply_ = !session.is_unleased();
   reachable_until_ =
       can_reply_ ? session.get_answered_until() + protocol::kLeaseDuration : protocol::kNever;
-  for (LaneQueues& lane : lanes_) {
+  for (LaneQueues& lane :
+       std::span(lanes_).first(std::exchange(has_queues_, false) ? lanes_.size() : 0)) {
     std::erase_if(lane.networks, [](const auto& entry) { return entry.second.queue.empty(); });
     for (auto& [vni, network] : lane.networks) {
       network.queue.reachable_until = reachable_until_;
+      has_queues_ = true;
     }
   }
   window_.advance_window(session.get_answered_until(), session.get_answered_route(), context_.now);
@@ -179,7 +188,7 @@ std::optional<Backlog::Turn> Backlog::select_turn(protocol::LaneSet lanes) {
   std::optional<Turn> turn;
   // A pseudorandom first lane, so that no network's turns always fall on the same one.
   const uint64_t first_lane = wire::mix_bits(++turn_count_) >> 32;
-  for (size_t step = 0; step < lanes_.size() && step_budget_ != 0; ++step) {
+  for (size_t step = 0; step < lanes_.size() && lanes != 0 && step_budget_ != 0; ++step) {
     const uint8_t lane = (first_lane + step) % lanes_.size();
     const auto& networks = lanes_[lane].networks;
     if (protocol::has_lane(lanes, lane) && !networks.empty()) {

@@ -103,7 +103,8 @@ class Backlog {
 
   Context& context_;
   HoldGroup group_;
-  std::array<LaneQueues, wire::kLaneCount> lanes_;
+  /// Empty until the first frame.
+  std::vector<LaneQueues> lanes_;
   protocol::ReleaseWindow window_;
   protocol::Time resent_at_ = protocol::kDistantPast;
   protocol::Time last_added_at_ = protocol::kDistantPast;
@@ -124,6 +125,8 @@ class Backlog {
   Limit limit_ = Limit::kNone;
   /// False for an unmanaged peer, which gets no windows.
   bool can_reply_ = true;
+  /// False if no lane has a queue, which saves a step the look at all of them.
+  bool has_queues_ = false;
 };
 
 }  // namespace overlay::datapath

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "common/prefetch.h"
+
 namespace overlay::datapath {
 
 uint8_t ChunkPool::select_class(size_t size) {
@@ -16,6 +18,7 @@ void* ChunkPool::allocate_block(uint8_t size_class) {
   if (std::vector<void*>& blocks = free_blocks_[size_class]; !blocks.empty()) {
     void* block = blocks.back();
     blocks.pop_back();
+    common::prefetch_range(blocks.empty() ? block : blocks.back(), get_size(0));
     return block;
   }
   if (byte_count_ + get_size(size_class) > max_byte_count_) {

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "datapath/vm_key.h"
 #include "protocol/leases/inbound_peer.h"
 
@@ -26,6 +27,7 @@ class EntryRing {
   /// The same for the entry that `fill` writes.
   Entry& append_in_place(const auto& fill) {
     Entry& slot = entries_[appended_count_ % kSize];
+    common::prefetch_object(&entries_[(appended_count_ + 2) % kSize]);
     fill(slot);
     std::atomic_signal_fence(std::memory_order_release);
     ++appended_count_;

@@ -129,6 +129,13 @@ void SentPacketStore::prefault_memory(uint32_t worker_count) {
   chunks_.prefault_blocks(kPrefaultedBytes / worker_count);
 }
 
+void SentPacketStore::prefetch_large_record(const SentRing& ring, size_t size) {
+  constexpr size_t kMaxSize = 1600;
+  common::prefetch_range(
+      ring.free_begin,
+      std::min({size, kMaxSize, static_cast<size_t>(ring.free_end - ring.free_begin)}));
+}
+
 void SentPacketStore::add_chunk(SentRing& ring, size_t size) {
   static_assert(sizeof(SentChunk) + get_record_size(wire::kMaxFrameSize) <=
                 ChunkPool::get_size(ChunkPool::kClassCount - 1));

@@ -200,6 +200,12 @@ class SentPacketStore {
                                           .is_unleased = packet.is_unleased};
     ring.before_tail = std::exchange(ring.tail, added);
     ring.free_begin = record + size;
+    // The next record usually has the same size, and its stores would each wait for memory.
+    common::prefetch_range(record + size + SentRing::kPrefetchedSize / 2,
+                           SentRing::kPrefetchedSize / 2);
+    if (size > SentRing::kPrefetchedSize + sizeof(SentPacket)) {
+      prefetch_large_record(ring, size);
+    }
     ring.byte_count += size;
     ++ring.packet_count;
     ring.frame_count += packet.frame_count;
@@ -249,6 +255,7 @@ class SentPacketStore {
   static constexpr size_t get_record_size(size_t copied_size) {
     return (sizeof(SentPacket) + copied_size + alignof(SentChunk) - 1) & -alignof(SentChunk);
   }
+  static void prefetch_large_record(const SentRing& ring, size_t size);
   /// Makes room for a record of `size` bytes, and links the ring's tail to it.
   void add_chunk(SentRing& ring, size_t size);
   /// Frees the packets of the ring's first chunk, and that chunk.

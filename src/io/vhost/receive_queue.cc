@@ -16,6 +16,7 @@ struct NetHeader {
 };
 static_assert(sizeof(NetHeader) == kNetHeaderSize);
 
+constexpr size_t kPrefetchedBufferCount = 8;
 /// The limit keeps a guest with tiny buffers from demanding a fragment for every 8 bytes.
 constexpr uint32_t kMinFragmentFrameSize = 576;
 /// Ethernet with two VLAN tags, IPv4 with options, and the payload's rounding to 8 bytes.
@@ -77,7 +78,32 @@ size_t ReceiveQueue::reserve_in_place(std::span<const uint32_t> frame_sizes, uin
   }
   header_count_ = count;
   next_index_ += count;
+  if (count < kPrefetchedBufferCount) {
+    prefetch_next_buffers(count);
+  }
   return count;
+}
+
+// A short batch would wait for the ring, then for its descriptors and then for its buffers, each of
+// which the guest's core owns. So each of those is requested some batches before its use.
+void ReceiveQueue::prefetch_next_buffers(size_t count) {
+  const size_t known_count = static_cast<uint16_t>(available_index_ - next_index_);
+  if (known_count < 2 * kPrefetchedBufferCount) {
+    return;
+  }
+  common::prefetch_line(&available_[(next_index_ + 4 * kPrefetchedBufferCount) & index_mask_]);
+  common::prefetch_for_write(&get_used_element(next_index_ + kPrefetchedBufferCount));
+  for (size_t offset = kPrefetchedBufferCount - count; offset < kPrefetchedBufferCount; ++offset) {
+    const uint16_t later_head = load_head(next_index_ + kPrefetchedBufferCount + offset);
+    common::prefetch_line(&descriptors_[later_head & index_mask_]);
+    const uint64_t address =
+        load_once(descriptors_[load_head(next_index_ + offset) & index_mask_].address);
+    if (const uint8_t* data = translate_buffer(address, kNetHeaderSize + kCacheLineSize)) {
+      common::prefetch_line(data);
+      common::prefetch_for_write(data + kNetHeaderSize);
+      common::prefetch_for_write(data + kNetHeaderSize + kCacheLineSize - 1);
+    }
+  }
 }
 
 ReceiveQueue::BufferRun ReceiveQueue::collect_buffers(uint32_t packet_size) {

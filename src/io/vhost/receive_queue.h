@@ -64,6 +64,8 @@ class ReceiveQueue : public Virtqueue {
     bool has_long_chain = false;
   };
 
+  /// Follows the reservation of `count` buffers.
+  void prefetch_next_buffers(size_t count);
   /// Stops at the first frame that does not fit into one descriptor.
   size_t reserve_in_place(std::span<const uint32_t> frame_sizes, uint8_t** buffers);
   /// Finds room for a packet of `packet_size` bytes, and writes the used elements. It consumes

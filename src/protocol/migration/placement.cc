@@ -23,23 +23,45 @@ wire::VmLocation Location::to_message(wire::MacAddress mac) const {
   return message;
 }
 
+const Placement::Move Placement::kNoMove;
+
 Placement::Placement(const schema::Vm& entry)
-    : awaits_acknowledgements_(entry.awaited_revision() != 0),
-      pulls_unmanaged_frames_(entry.pulls_unmanaged_frames()),
-      former_hosts_(entry.former_host_addresses().begin(), entry.former_host_addresses().end()),
-      relay_hosts_(entry.relay_host_addresses().begin(), entry.relay_host_addresses().end()) {
-  listed_ = {to_version(entry.version()), entry.host_address()};
+    : listed_{.version = to_version(entry.version()),
+              .host = entry.host_address(),
+              .is_settled = true,
+              .run_version = to_version(entry.run_version())} {
+  if (entry.next_host_address() == 0 && entry.next_version() == 0 &&
+      entry.previous_host_address() == 0 && entry.awaited_revision() == 0 &&
+      !entry.pulls_unmanaged_frames() && entry.former_host_addresses().empty() &&
+      entry.relay_host_addresses().empty()) {
+    return;
+  }
+  const auto move = std::make_shared<Move>(Move{
+      .awaits_acknowledgements = entry.awaited_revision() != 0,
+      .pulls_unmanaged_frames = entry.pulls_unmanaged_frames(),
+      .former_hosts = {entry.former_host_addresses().begin(), entry.former_host_addresses().end()},
+      .relay_hosts = {entry.relay_host_addresses().begin(), entry.relay_host_addresses().end()}});
+  move_ = move;
   if (is_unordered_move(entry)) {
-    unordered_host_ = entry.next_host_address() | entry.previous_host_address();
+    move->unordered_host = entry.next_host_address() | entry.previous_host_address();
   } else {
     listed_.previous_host = entry.previous_host_address();
-    next_ = {to_version(entry.next_version()), entry.next_host_address(), entry.host_address()};
+    move->next = {to_version(entry.next_version()), entry.next_host_address(),
+                  entry.host_address()};
   }
   listed_.is_return = has_returned(listed_.host);
-  next_.is_return = has_returned(next_.host);
-  listed_.is_settled = former_hosts_.empty() && unordered_host_ == 0;
-  listed_.run_version = next_.run_version = to_version(entry.run_version());
-  current_ = listed_;
+  move->next.is_return = has_returned(move->next.host);
+  listed_.is_settled = move->former_hosts.empty() && move->unordered_host == 0;
+  move->next.run_version = listed_.run_version;
+  move->current = listed_;
+}
+
+void Placement::learn_location(const Location& location) {
+  if (location.is_newer_than(get_current())) {
+    const auto move = std::make_shared<Move>(get_move());
+    move->current = location;
+    move_ = move;
+  }
 }
 
 bool Placement::is_plausible(const Location& location, uint64_t revision) const {
@@ -47,37 +69,38 @@ bool Placement::is_plausible(const Location& location, uint64_t revision) const 
     return location.version == known.version && location.host == known.host;
   };
   return location.host != 0 &&
-         (location.version > to_version(revision) || matches(next_) || matches(get_in_doubt()) ||
-          (matches(listed_) && !former_hosts_.empty()));
+         (location.version > to_version(revision) || matches(get_move().next) ||
+          matches(get_in_doubt()) || (matches(listed_) && !get_move().former_hosts.empty()));
 }
 
 bool Placement::has_relay_host(wire::Ipv4Address host) const {
-  return std::ranges::count(relay_hosts_, host) != 0;
+  return std::ranges::count(get_move().relay_hosts, host) != 0;
 }
 
 bool Placement::has_port(wire::Ipv4Address host) const {
-  return host == listed_.host || host == listed_.previous_host || host == next_.host ||
-         host == unordered_host_;
+  return host == listed_.host || host == listed_.previous_host || host == get_move().next.host ||
+         host == get_move().unordered_host;
 }
 
 PortRole Placement::get_role(wire::Ipv4Address host) const {
   if (!has_port(host)) {
     return PortRole::kNone;
   }
-  if (host == current_.host || host == unordered_host_) {
+  if (host == get_current().host || host == get_move().unordered_host) {
     return PortRole::kCurrent;
   }
   return host == get_next().host ? PortRole::kArmed : PortRole::kDeparted;
 }
 
 bool Placement::has_left(wire::Ipv4Address host) const {
-  return (host == listed_.host && host != current_.host) || host == current_.previous_host ||
-         std::ranges::count(former_hosts_, host) != 0;
+  return (host == listed_.host && host != get_current().host) ||
+         host == get_current().previous_host ||
+         std::ranges::count(get_move().former_hosts, host) != 0;
 }
 
 bool Placement::has_returned(wire::Ipv4Address host) const {
-  return std::ranges::count(former_hosts_, host) >
-         (host == listed_.host || host == next_.host ? 0 : 1);
+  return std::ranges::count(get_move().former_hosts, host) >
+         (host == listed_.host || host == get_move().next.host ? 0 : 1);
 }
 
 }  // namespace overlay::protocol

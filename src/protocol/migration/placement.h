@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <vector>
 
 #include "schema/tables.pb.h"
@@ -59,32 +60,33 @@ class Placement {
   /// False for a location that tables of `revision` contradict or have settled.
   bool is_plausible(const Location& location, uint64_t revision) const;
   /// Makes `location` the current one if it is newer.
-  void learn_location(const Location& location) {
-    current_ = location.is_newer_than(current_) ? location : current_;
-  }
+  void learn_location(const Location& location);
 
-  const Location& get_current() const { return current_; }
+  const Location& get_current() const { return move_ ? move_->current : listed_; }
   /// What the tables alone say.
   const Location& get_listed() const { return listed_; }
-  const std::vector<wire::Ipv4Address>& get_former_hosts() const { return former_hosts_; }
+  const std::vector<wire::Ipv4Address>& get_former_hosts() const { return get_move().former_hosts; }
   /// The location for which the VM is armed. Its host is 0 if there is none.
-  Location get_next() const { return next_.version > current_.version ? next_ : Location(); }
+  Location get_next() const {
+    return get_move().next.version > get_current().version ? get_move().next : Location();
+  }
   /// What the old host of an armed VM announces after a reboot.
   Location get_in_doubt() const {
-    return {next_.version - 1, listed_.host, 0, listed_.is_return, false, listed_.run_version};
+    return {get_move().next.version - 1, listed_.host, 0,
+            listed_.is_return,           false,        listed_.run_version};
   }
   /// The other host of a move from or to an unmanaged host, or 0. Such a move follows the tables
   /// alone, and keeps no order.
-  wire::Ipv4Address get_unordered_host() const { return unordered_host_; }
+  wire::Ipv4Address get_unordered_host() const { return get_move().unordered_host; }
 
   /// An unmanaged host may still send the VM's frames to an earlier host.
-  bool awaits_acknowledgements() const { return awaits_acknowledgements_; }
-  bool pulls_unmanaged_frames() const { return pulls_unmanaged_frames_; }
-  const std::vector<wire::Ipv4Address>& get_relay_hosts() const { return relay_hosts_; }
+  bool awaits_acknowledgements() const { return get_move().awaits_acknowledgements; }
+  bool pulls_unmanaged_frames() const { return get_move().pulls_unmanaged_frames; }
+  const std::vector<wire::Ipv4Address>& get_relay_hosts() const { return get_move().relay_hosts; }
   bool has_relay_host(wire::Ipv4Address host) const;
   /// Only the oldest relay host passes on broadcasts, since a sender may flood to all. 0 if none.
   wire::Ipv4Address get_broadcast_relay_host() const {
-    return relay_hosts_.empty() ? 0 : relay_hosts_.front();
+    return get_move().relay_hosts.empty() ? 0 : get_move().relay_hosts.front();
   }
   /// Where relayed frames go. The previous host keeps that role until it relays itself.
   wire::Ipv4Address get_relay_target() const {
@@ -96,14 +98,18 @@ class Placement {
   /// Every host has saved the location, so routes need no grant.
   bool is_settled() const {
     // A cancellation changes only the version.
-    return former_hosts_.empty() && current_.host == listed_.host && current_.previous_host == 0 &&
-           !current_.is_return && !current_.is_in_doubt();
+    return get_move().former_hosts.empty() && get_current().host == listed_.host &&
+           get_current().previous_host == 0 && !get_current().is_return &&
+           !get_current().is_in_doubt();
   }
   /// The VM was settled on its previous host.
   bool was_settled() const {
-    return former_hosts_.empty() || former_hosts_ == std::vector{current_.previous_host};
+    return get_move().former_hosts.empty() ||
+           get_move().former_hosts == std::vector{get_current().previous_host};
   }
-  bool is_moving() const { return !is_settled() || next_.host != 0 || unordered_host_ != 0; }
+  bool is_moving() const {
+    return !is_settled() || get_move().next.host != 0 || get_move().unordered_host != 0;
+  }
   /// True if the tables give the VM a port on `host`.
   bool has_port(wire::Ipv4Address host) const;
   PortRole get_role(wire::Ipv4Address host) const;
@@ -114,23 +120,33 @@ class Placement {
   bool has_returned(wire::Ipv4Address host) const;
   /// True if frames of the VM may still, or already, come from `host`.
   bool may_send_from(wire::Ipv4Address host) const {
-    return host != 0 && (host == current_.host || host == current_.previous_host ||
-                         host == get_next().host || host == unordered_host_);
+    return host != 0 && (host == get_current().host || host == get_current().previous_host ||
+                         host == get_next().host || host == get_move().unordered_host);
   }
   /// The current, previous and next host, or 0 for those that do not exist.
   std::array<wire::Ipv4Address, 3> list_hosts() const {
-    return {current_.host, current_.previous_host, get_next().host};
+    return {get_current().host, get_current().previous_host, get_next().host};
   }
 
  private:
-  Location current_;
+  /// What a VM at rest does not need. Copies of a Placement share it.
+  struct Move {
+    Location current;
+    Location next;
+    wire::Ipv4Address unordered_host = 0;
+    bool awaits_acknowledgements = false;
+    bool pulls_unmanaged_frames = false;
+    std::vector<wire::Ipv4Address> former_hosts;
+    std::vector<wire::Ipv4Address> relay_hosts;
+  };
+
+  static const Move kNoMove;
+
+  const Move& get_move() const { return move_ ? *move_ : kNoMove; }
+
   Location listed_;
-  Location next_;
-  wire::Ipv4Address unordered_host_ = 0;
-  bool awaits_acknowledgements_ = false;
-  bool pulls_unmanaged_frames_ = false;
-  std::vector<wire::Ipv4Address> former_hosts_;
-  std::vector<wire::Ipv4Address> relay_hosts_;
+  /// Null for a VM at rest, which most are.
+  std::shared_ptr<const Move> move_;
 };
 
 }  // namespace overlay::protocol
