@@ -181,6 +181,10 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
     const DeliveryTracker::LeaseVerdict verdict =
         tracker_.on_lease_reply(status, request_time, context_.now);
     is_conclusive &= verdict.undecided_paths == 0;
+    // Numbered frames can wait behind a gap while later ones are counted.
+    protocol::visit_paths(repair_sender_ == nullptr ? verdict.drained_paths : 0, [&](PathId path) {
+      lanes_.edit_path(path).on_frames_acknowledged(session_);
+    });
     protocol::visit_paths(status.is_overloaded() ? 0 : verdict.incomplete_paths, [&](PathId path) {
       lanes_.edit_path(path).on_last_frame_mismatch(request_time, session_, context_.now);
     });

@@ -33,6 +33,22 @@ TEST_F(ControlCostTest, LaneWithoutLargeFramesSwitchesWithoutAProbe) {
   expect_all_delivered();
 }
 
+TEST_F(ControlCostTest, AcknowledgedPathIsLeftWithoutAMarker) {
+  fleet.set_stage(0, STAGE_SWITCHED);
+  fleet.set_stage(1, STAGE_SWITCHED);
+  send_stream(200ms, 10ms);
+  send_stream(200ms, 100ms);
+  const size_t earlier_count = find_messages(MessageType::kMarker).size();
+  fleet.set_stage(0, STAGE_EXPANDED);
+  fleet.advance(200ms);
+  EXPECT_TRUE(fleet.get_engine(0).is_assignment_in_effect());
+  const std::vector<Datagram> markers = find_messages(MessageType::kMarker);
+  EXPECT_EQ(std::count_if(markers.begin() + static_cast<ptrdiff_t>(earlier_count), markers.end(),
+                          [](const Datagram& marker) { return marker.format == wire::kGeneve; }),
+            0);
+  expect_all_delivered();
+}
+
 TEST_F(ControlCostTest, ReleaseRequestsAreNotRepeatedWithinARoundTrip) {
   // The closing host learns the round-trip time from its own traffic.
   for (int index = 0; index < 100; ++index) {

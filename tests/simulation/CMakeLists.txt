@@ -8,7 +8,8 @@ add_executable(overlay-simulation ${sources} ${product_sources})
 target_compile_definitions(overlay-simulation PRIVATE OVERLAY_SIMULATION)
 target_compile_options(overlay-simulation PRIVATE -D_GLIBCXX_ASSERTIONS)
 target_link_libraries(overlay-simulation PRIVATE
-  overlay_engine_state overlay_host_state overlay_wire overlay_vxlan overlay_geneve overlay_rule
+  overlay_engine_state overlay_host_state overlay_policy overlay_wire overlay_vxlan overlay_geneve
+  overlay_rule
   absl::flat_hash_map CLI11::CLI11 fmt::fmt Threads::Threads)
 set_target_properties(overlay-simulation PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
@@ -47,6 +48,10 @@ add_simulation_test(fast_path --count 150 --fast-path --exclude-faults mtu,mtu-d
 add_simulation_test(fast_path_receipts --seed 1042 --fast-path --exclude-faults mtu,mtu-dip)
 # A frame has overtaken others in a kernel, so that an earlier report has counted it.
 add_simulation_test(fast_path_overtaking --seed 960 --fast-path --exclude-faults mtu,mtu-dip)
+# Two frames swap in a kernel, which must not leave every later count one short.
+add_simulation_test(fast_path_swap --seed 1075 --fast-path --exclude-faults mtu,mtu-dip)
+# A restarted sender's fence names a late frame of its predecessor.
+add_simulation_test(fence_after_late_predecessor --seed 86014569)
 # A filtered path has frames without copies, which are older than a packet's lifetime.
 add_simulation_test(old_frames_without_copies --seed 7116177)
 # A peer resumes from a pause while another is slow, and an outage then drops a frame for it.

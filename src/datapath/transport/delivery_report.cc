@@ -156,6 +156,12 @@ std::optional<DeliveryReport::Position> DeliveryReport::find_complete_position(
              : std::nullopt;
 }
 
+bool DeliveryReport::is_complete(const SentRing& ring) const {
+  // The cheap test comes first, because it fails for a busy path with a long ring.
+  return ring.tail != nullptr && is_counted() &&
+         match_packet(*ring.tail) == ring.tail->frame_count && find_complete_position(ring, 0);
+}
+
 std::optional<DeliveryReport::Position> DeliveryReport::find_newest_match(
     const SentRing& ring, protocol::Time last_delivery) const {
   std::optional<Position> position;

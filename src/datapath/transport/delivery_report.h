@@ -59,6 +59,8 @@ class DeliveryReport {
   /// The end of the ring, if the count includes all its frames and up to `late_count` earlier ones.
   /// A classifier's records can have another order than the wire, so the last frame does not count.
   std::optional<Position> find_complete_position(const SentRing& ring, uint32_t late_count) const;
+  /// True if the count includes exactly the frames of `ring`, and names the last of them.
+  bool is_complete(const SentRing& ring) const;
   /// True if the last delivered frame may as well be one shortly behind `position`, and a guest
   /// would notice the difference.
   bool has_nearby_match(const SentRing& ring, const Position& position,

@@ -46,6 +46,12 @@ bool has_uncounted_packet(const SentRing& ring, Time start_time, Time marker_tim
   return packet != nullptr && packet->sent_at <= marker_time;
 }
 
+/// False if the count of `report` is outdated or unrelated.
+bool is_count_ahead(const SentRing& ring, const DeliveryReport& report) {
+  return ring.base_count && report.get_count() &&
+         *report.get_count() - *ring.base_count - 1 < static_cast<uint32_t>(kMaxCountDistance);
+}
+
 }  // namespace
 
 DeliveryTracker::~DeliveryTracker() {
@@ -130,6 +136,11 @@ void DeliveryTracker::pin_paths(PathSet paths) {
 }
 
 void DeliveryTracker::set_base(PathLog& log, const DeliveryReport& report) {
+  if (log.ring.base_count && report.get_count()) {
+    // No later report would show these late frames as an excess.
+    const uint32_t late_count = *report.get_count() - *log.ring.base_count;
+    log.recent_missing_count -= late_count <= log.recent_missing_count ? late_count : 0;
+  }
   log.acknowledged_key = report.get_key();
   log.ring.base_count = report.get_count();
   log.base = std::min(log.base, log.ring.head == nullptr ? Base::kExact : Base::kVerified);
@@ -201,6 +212,23 @@ SizeLosses::Evidence DeliveryTracker::explain_mismatch(PathLog& log, const Deliv
           .may_be_late = log.offloaded_at >= ring.head->sent_at};
 }
 
+uint32_t DeliveryTracker::count_early_frames(const PathLog& log, const DeliveryReport& report,
+                                             const Position& position) {
+  const SentRing& ring = log.ring;
+  if (log.offloaded_at < ring.head->sent_at || !report.is_counted() ||
+      !is_count_ahead(ring, report)) {
+    return 0;
+  }
+  const int64_t excess_count = int64_t{*report.get_count() - *ring.base_count} -
+                               position.ring_frame_count - log.recent_missing_count;
+  int64_t later_count = position.packet->frame_count - position.packet_frame_count;
+  for (const SentPacket* packet = position.packet->next;
+       packet != nullptr && later_count < excess_count; packet = packet->next) {
+    later_count += packet->frame_count;
+  }
+  return excess_count > 0 && excess_count <= later_count ? excess_count : 0;
+}
+
 bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& report,
                                           Time last_delivery, bool is_final, Time arrival_time) {
   SentRing& ring = log.ring;
@@ -212,7 +240,9 @@ bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& re
   }
   const SentPacket& last = *position->packet;
   const bool is_whole = position->packet_frame_count == last.frame_count;
+  uint32_t early_count = 0;
   if (!ring.base_count || *ring.base_count + position->ring_frame_count != report.get_count()) {
+    early_count = count_early_frames(log, report, *position);
     const SizeLosses::Evidence evidence =
         explain_mismatch(log, report, *position, last_delivery, arrival_time);
     for (SentPacket* packet = ring.head; packet != &last; packet = packet->next) {
@@ -232,8 +262,8 @@ bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& re
     *time = (*time <= last.sent_at && is_whole) || position->is_end_of(ring) ? kDistantPast : *time;
   }
   ring.base_count = report.get_count();
-  if (!is_whole && ring.base_count) {
-    *ring.base_count -= position->packet_frame_count;
+  if (ring.base_count) {
+    *ring.base_count -= early_count + (is_whole ? 0 : position->packet_frame_count);
   }
   store_.free_packets(ring, is_whole ? last.next : &last);
   return true;
@@ -281,8 +311,12 @@ DeliveryTracker::LeaseVerdict DeliveryTracker::on_lease_reply(const paths::Statu
         set_base(log, report);
       }
     } else {
+      const bool is_complete = !log.ring.head->is_unleased &&
+                               log.mismatched_at < log.ring.head->sent_at - kPathTimeout &&
+                               log.overtaken_until == kDistantPast && report.is_complete(log.ring);
       acknowledge_packets(log, report, protocol::get_latest_time(get_idle_time(path), now),
                           /*is_final=*/false, request_time - get_idle_time(path));
+      verdict.drained_paths |= is_complete && log.ring.head == nullptr ? to_path_set(path) : 0;
     }
     if (report.has_key() || report.is_offloaded()) {
       unidentified_paths_ &= report.has_key() ? ~to_path_set(path) : protocol::kAllPaths;
@@ -350,6 +384,15 @@ protocol::MarkerVerdict DeliveryTracker::on_marker_report(const paths::LastFrame
   }
   const bool is_found =
       acknowledge_packets(log, report, follows_all_frames ? marker_time : now, follows_all_frames);
+
+  const bool names_predecessor_frame =
+      !is_found && report.has_key() && log.acknowledged_until == kDistantPast &&
+      log.offloaded_at == kDistantPast && ring.uncopied_until == kDistantPast &&
+      ring.head != nullptr && ring.head->sent_at > marker_time;
+  if ((ring.head == nullptr || names_predecessor_frame) && report.is_counted() &&
+      is_count_ahead(ring, report)) {
+    set_base(log, report);
+  }
 
   // A marker can overtake a frame inside either kernel, so only the count proves its arrival.
   const Time settled_until = marker_time - kPathTimeout;

@@ -105,8 +105,10 @@ class DeliveryTracker {
   /// True if a report since the last call has shown a lost frame before a delivered one.
   bool take_gap_flag() { return std::exchange(has_found_gap_, false); }
 
-  /// The paths whose last frames a lease reply lacks.
   struct LeaseVerdict {
+    /// The paths whose frames a lease reply has all counted, so that they need no marker.
+    protocol::PathSet drained_paths = 0;
+    /// The paths whose last frames it lacks.
     protocol::PathSet incomplete_paths = 0;
     /// Those frames are so recent that only another reply can tell.
     protocol::PathSet undecided_paths = 0;
@@ -186,6 +188,9 @@ class DeliveryTracker {
   /// that was sent at `arrival_time` would have arrived together with that frame.
   bool acknowledge_packets(PathLog& log, const DeliveryReport& report, protocol::Time last_delivery,
                            bool is_final, protocol::Time arrival_time = protocol::kDistantPast);
+  /// The frames behind `position` that have overtaken it in a kernel, and so are counted already.
+  static uint32_t count_early_frames(const PathLog& log, const DeliveryReport& report,
+                                     const Position& position);
   /// The count of `report` is not that of the ring up to `position`.
   SizeLosses::Evidence explain_mismatch(PathLog& log, const DeliveryReport& report,
                                         const Position& position, protocol::Time last_delivery,

@@ -117,10 +117,16 @@ paths::Retransmission Gap::list_missing_frames(uint32_t number, bool may_extend)
       request.add_offsets(position - next_position_);
     }
   }
-  const int64_t end_position =
-      std::min(last_position, position + (may_extend ? protocol::kMaxFurtherFrameCount : 0));
-  for (; position < end_position && !held_.contains(2 * position + 1); ++position) {
-    request.set_further_count(request.further_count() + 1);
+  if (may_extend && position < last_position) {
+    // A marker does not end the run of missing frames.
+    auto next = held_.lower_bound(2 * position + 1);
+    while (next != held_.end() && !next->second.is_frame()) {
+      ++next;
+    }
+    request.set_further_count(
+        std::min<int64_t>((next != held_.end() ? next->first / 2 : last_position) - position,
+                          protocol::kMaxFurtherFrameCount));
+    position += request.further_count();
   }
   request.set_end_number(position);
   return request;

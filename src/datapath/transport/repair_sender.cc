@@ -12,8 +12,14 @@ using protocol::PathId;
 using protocol::Time;
 using wire::get_sequence_distance;
 
-/// An answer takes a round trip, so it is extended to what this rate sends in that time.
-constexpr double kAnsweredFramesPerSecond = 16384;
+/// An answer takes a round trip, so it is extended to what this rate sends in the part of that
+/// beyond kUnextendedRoundTrip. RepairBudget sets the pace.
+constexpr double kAnsweredFramesPerSecond = 131072;
+constexpr Duration kUnextendedRoundTrip = 7ms;
+/// Bounds the copying for one request.
+constexpr size_t kMaxAnswerBytes = size_t{2} << 20;
+/// A full queue passes some frames, so a loss of all for this long is an outage.
+constexpr Duration kMinOutageDuration = 20ms;
 /// A lost answer is repeated after this long at the latest, which is well within a gap's timeout.
 constexpr Duration kMaxAnswerInterval = 150ms;
 /// Without a lease for this long, a request is refused.
@@ -166,7 +172,7 @@ void RepairSender::answer_synchronization(paths::Retransmission request) {
 
 std::deque<RepairSender::Repair> RepairSender::list_repairs(paths::Retransmission& request) {
   const std::chrono::duration<double> round_trip =
-      environment_.session.get_round_trip().get_latest();
+      environment_.session.get_round_trip().get_latest() - kUnextendedRoundTrip;
   uint32_t unsent_count = std::min(request.further_count(), protocol::kMaxFurtherFrameCount);
   for (; unsent_count > 0 && !request.offsets().empty() &&
          request.offsets_size() < kAnsweredFramesPerSecond * round_trip.count();
@@ -182,6 +188,7 @@ std::deque<RepairSender::Repair> RepairSender::list_repairs(paths::Retransmissio
           : number;
   request.set_end_number(get_later_number(request.end_number() - unsent_count, first_repairable));
   std::deque<Repair> repairs;
+  size_t byte_count = 0;
   const SentPacket* copy = state.copies.head;
   for (const uint32_t offset : request.offsets()) {
     const uint32_t requested_number = request.first_number() + offset;
@@ -196,6 +203,10 @@ std::deque<RepairSender::Repair> RepairSender::list_repairs(paths::Retransmissio
                          .bytes = {bytes.begin(), bytes.end()},
                          .sent_at = copy->sent_at,
                          .outer_size = copy->outer_size});
+      if ((byte_count += copy->outer_size) > kMaxAnswerBytes) {
+        request.set_end_number(number + 1);
+        break;
+      }
     }
   }
   return repairs;
@@ -213,6 +224,7 @@ void RepairSender::on_request(paths::Retransmission request) {
       get_sequence_distance(request.first_number(), state.answered_until) > 0) {
     return;
   }
+  const size_t listed_count = request.offsets_size();
   std::deque<Repair> repairs = list_repairs(request);
   if (!request.is_further()) {
     state.answered_gap_id = request.gap_id();
@@ -220,9 +232,13 @@ void RepairSender::on_request(paths::Retransmission request) {
     state.is_answer_segmented = request.silent_request_count() != 0;
     state.answer_expires_at = protocol::kNever;
   }
+  // The further frames are consecutive. Those of an outage hide no congestion, and so are free.
+  const bool is_outage =
+      repairs.size() > listed_count &&
+      repairs.back().sent_at - repairs[listed_count].sent_at >= kMinOutageDuration;
   size_t lost_bytes = 0;
-  for (const Repair& repair : repairs) {
-    lost_bytes += repair.sent_at > state.requested_until ? repair.outer_size : 0;
+  for (size_t index = 0; index < (is_outage ? listed_count : repairs.size()); ++index) {
+    lost_bytes += repairs[index].sent_at > state.requested_until ? repairs[index].outer_size : 0;
   }
   if (lost_bytes != 0) {
     state.requested_until = repairs.back().sent_at;

@@ -368,8 +368,9 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
   }
   // What a fence discards has therefore taken kPathTimeout longer than the request.
   // Without a better path, a slow one is given the time to answer, but not the copies' lifetime.
+  // It gets that whole time, even if this host's clock is 1% fast.
   const Duration timeout =
-      kPathTimeout +
+      kPathTimeout * 101 / 100 +
       (demand.has_replacement ? Duration{} : std::min(2 * round_trip_, kSilenceDuration));
   const Time harmless_at =
       is_repeatable_ ? kDistantPast : std::min(get_loss_time(), last_sent_ + kSilenceDuration);
@@ -417,7 +418,7 @@ void Path::on_fence_granted(Time request_time, Time now) {
   fence_ = Fence::kGranted;
   has_lost_frames_ = false;
   fence_time_ = now;
-  advance_time(fenced_until_, request_time);
+  advance_time(emptied_until_, request_time);
 }
 
 bool Path::has_state() const {
@@ -428,7 +429,7 @@ bool Path::has_state() const {
 void Path::save(state::Path& saved) const {
   saved.set_id(id_);
   saved.set_last_sent(write_time(last_sent_));
-  saved.set_drained_until(write_time(std::max(marked_until_, fenced_until_)));
+  saved.set_drained_until(write_time(std::max(marked_until_, emptied_until_)));
   saved.set_mtu(mtu_.is_confirmed() ? mtu_.get_limit() : 0);
   saved.set_health(static_cast<uint32_t>(health_));
   saved.set_fence(static_cast<uint32_t>(fence_));
@@ -441,7 +442,7 @@ void Path::restore(const state::Path& saved, uint16_t link_mtu, Time now) {
   check_state(saved.health() <= static_cast<uint32_t>(Health::kSlow) &&
                   saved.fence() <= static_cast<uint32_t>(Fence::kGranted),
               "path");
-  last_sent_ = last_sent_before_request_ = read_time(saved.last_sent());
+  last_sent_ = last_sent_before_request_ = inherited_until_ = read_time(saved.last_sent());
   marked_until_ = read_time(saved.drained_until());
   health_ = static_cast<Health>(saved.health());
   fence_ = static_cast<Fence>(saved.fence());

@@ -66,9 +66,10 @@ struct PathEnvironment {
 
 /// The sender's view of one FIFO path: whether it works, its MTU, and up to when it is empty.
 ///
-/// There are two proofs that a frame can no longer overtake or be overtaken: a marker sent behind
-/// it was answered, or the receiver has fenced the path. No timeout is a proof. A timeout only
-/// decides to ask for a fence, which then lasts until a later marker has come through the path.
+/// There are three proofs that a frame can no longer overtake or be overtaken: a marker sent behind
+/// it was answered, a lease reply has counted all the path's frames, or the receiver has fenced the
+/// path. No timeout is a proof. A timeout only decides to ask for a fence, which then lasts until a
+/// later marker has come through the path.
 ///
 /// Only a fence allows a frame to be sent again. A marker overtakes frames when the route gets
 /// shorter, so the path is then in quarantine: no marker lifts its fence within their lifetime.
@@ -129,7 +130,7 @@ class Path {
   Time get_last_sent() const { return last_sent_; }
   /// Every frame sent up to this time has been delivered or never will be.
   Time get_drained_until(const PeerSession& session) const {
-    return std::max({marked_until_, fenced_until_, session.get_drained_until(get_format(id_))});
+    return std::max({marked_until_, emptied_until_, session.get_drained_until(get_format(id_))});
   }
   bool is_drained(const PeerSession& session) const {
     return last_sent_ <= get_drained_until(session);
@@ -138,7 +139,15 @@ class Path {
   /// A frame may have been sent at `time`. `is_own` is false if an earlier process would have.
   void on_sent(Time time, bool is_own) {
     advance_time(last_sent_, time);
+    advance_time(inherited_until_, is_own ? kDistantPast : time);
     has_own_frames_ |= is_own;
+  }
+  /// A lease reply has counted every frame of this process. No count covers those of an earlier
+  /// one. A marker that is in flight decides instead.
+  void on_frames_acknowledged(const PeerSession& session) {
+    if (!is_round_in_flight() && inherited_until_ <= get_drained_until(session)) {
+      advance_time(emptied_until_, last_sent_);
+    }
   }
   /// The request's reply reports on the frames so far, and on no later one.
   void on_lease_request_sent() { last_sent_before_request_ = last_sent_; }
@@ -197,7 +206,10 @@ class Path {
   Time marked_until_ = kDistantPast;
   /// When the last marker reply arrived.
   Time replied_at_ = kDistantPast;
-  Time fenced_until_ = kDistantPast;
+  /// The time of the last proof by a fence or a lease reply.
+  Time emptied_until_ = kDistantPast;
+  /// When an earlier process may last have sent a frame.
+  Time inherited_until_ = kDistantPast;
   Time quarantine_end_ = kDistantPast;
   /// When `fence_` last changed.
   Time fence_time_ = kDistantPast;

@@ -21,7 +21,7 @@ inline constexpr wire::MessageType kRepairSegment{72};
 /// One request costs its receiver about a millisecond, and fits kMinPathMtu.
 inline constexpr int kMaxRequestedFrameCount = 128;
 /// The limit of paths::Retransmission::further_count.
-inline constexpr uint32_t kMaxFurtherFrameCount = 896;
+inline constexpr uint32_t kMaxFurtherFrameCount = 8064;
 
 inline void set_payload(wire::ControlMessage& message,
                         const google::protobuf::MessageLite& payload) {

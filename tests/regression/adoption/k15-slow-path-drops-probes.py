@@ -45,9 +45,10 @@ def check_order(fleet, is_control):
 
     sender, receiver = fleet.create_guests(1, 2)
     fleet.apply_guests(sender, receiver)
+    # Its frames get 250 ms, and the kernel may hash them to the slow path.
+    wait_for_delivery(sender, receiver)
     DelayLine(sender.host, receiver.host, get_delay_s)
     sender.host.start_daemon()
-    wait_for_delivery(sender, receiver)
     frames, stop_event = [], threading.Event()
     thread = threading.Thread(target=send_flows, daemon=True)
     thread.start()
