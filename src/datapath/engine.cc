@@ -140,7 +140,7 @@ bool Engine::stage_tables(const schema::TableUpdate& update) {
 
 void Engine::apply_tables(const schema::TableUpdate& update) {
   Pipeline& pipeline = implementation_->begin_operation();
-  pipeline.finish_broadcasts();
+  pipeline.send_affected_copies(update);
   pipeline.moves.apply_tables(update);
   pipeline.fenced_frames.follow_tables();
   pipeline.gateway_sources.follow_tables();
@@ -270,7 +270,7 @@ void Engine::set_control_keys(std::vector<ControlKey> keys) {
 
 Engine::PortId Engine::attach_port(VmKey vm, Port& port, bool is_polled) {
   Pipeline& pipeline = implementation_->begin_operation();
-  pipeline.finish_broadcasts();
+  pipeline.send_affected_copies();
   std::vector<LocalPort*>& attached = implementation_->attached_ports;
   LocalPort& local_port = pipeline.ports.get_or_create(vm);
   if (local_port.device != nullptr) {
@@ -287,8 +287,9 @@ Engine::PortId Engine::attach_port(VmKey vm, Port& port, bool is_polled) {
 }
 
 void Engine::detach_port(PortId id) {
-  finish_broadcasts();
   LocalPort& port = *std::exchange(implementation_->attached_ports.at(id), nullptr);
+  implementation_->pipeline.finish_broadcast(port);
+  implementation_->pipeline.send_affected_copies();
   implementation_->pipeline.kernel_sender.remove_routes(port);
   port.input.drop_unsent_frames();
   port.device = nullptr;
@@ -408,7 +409,7 @@ void Engine::run_timers() {
     pipeline.flood_unanswered_requests();
   }
   if (now >= pipeline.moves.get_deadline()) {
-    pipeline.finish_broadcasts();
+    pipeline.send_affected_copies();
     pipeline.moves.update_moves();
     pipeline.resume_bridging();
   }

@@ -31,8 +31,12 @@ class Pipeline final : private MoveForwarder, private NeighborRequests::Forwarde
   Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObserver& observer);
 
   size_t poll_port(LocalPort& port);
-  /// Sends the rest of every PartialBroadcast. Call it before tables, ports or moves change.
+  /// Sends the rest of the PartialBroadcast of `port`, or of every port.
+  void finish_broadcast(LocalPort& port);
   void finish_broadcasts();
+  /// Sends only the copies whose sender or host a move or `update` concerns, because thousands
+  /// would delay the other ports. Call it before tables, ports or moves change.
+  void send_affected_copies(const schema::TableUpdate& update = {});
   /// Call at the deadline of `neighbor_requests`.
   void flood_unanswered_requests();
   size_t poll_uplink();

@@ -3,6 +3,53 @@
 #include "datapath/pipeline_delivery.h"
 
 namespace overlay::datapath {
+namespace {
+
+bool is_sender_affected(const Vm& source, const schema::TableUpdate& update) {
+  const auto is_source = [&](const auto& vm) { return VmKey{vm.vni(), vm.mac()} == source.key; };
+  return source.is_moving || source.is_routed || update.is_snapshot() ||
+         std::ranges::any_of(update.vms(), is_source) ||
+         std::ranges::any_of(update.removed_vms(), is_source) ||
+         std::ranges::count(update.networks(), source.key.vni, &schema::Network::vni) != 0 ||
+         std::ranges::count(update.removed_networks(), source.key.vni) != 0 ||
+         std::ranges::count(update.hosts(), source.host, &schema::Host::address) != 0 ||
+         std::ranges::count(update.removed_hosts(), source.host) != 0;
+}
+
+/// The hosts that `update` changes, and those of the VMs of `source`'s network that it changes or
+/// that move.
+std::set<wire::Ipv4Address> list_affected_hosts(const Tables& tables, const Vm& source,
+                                                const schema::TableUpdate& update) {
+  std::set<wire::Ipv4Address> hosts(update.removed_hosts().begin(), update.removed_hosts().end());
+  for (const schema::Host& host : update.hosts()) {
+    hosts.insert(host.address());
+  }
+  const auto add_hosts = [&](const Vm* vm) {
+    if (vm != nullptr && vm->network == source.network) {
+      const protocol::Placement& placement = vm->placement;
+      for (const protocol::Location& location :
+           {placement.get_current(), placement.get_listed(), placement.get_next()}) {
+        hosts.insert({location.host, location.previous_host});
+      }
+      hosts.insert(placement.get_unordered_host());
+    }
+  };
+  for (const schema::Vm& vm : update.vms()) {
+    if (vm.vni() == source.key.vni) {
+      hosts.insert({vm.host_address(), vm.next_host_address(), vm.previous_host_address()});
+      add_hosts(tables.find_vm({vm.vni(), vm.mac()}));
+    }
+  }
+  for (const schema::VmKey& vm : update.removed_vms()) {
+    add_hosts(tables.find_vm({vm.vni(), vm.mac()}));
+  }
+  for (const auto& [mac, vm] : source.network->vms) {
+    add_hosts(vm->is_moving ? vm.get() : nullptr);
+  }
+  return hosts;
+}
+
+}  // namespace
 
 void Pipeline::forward_broadcast(Vm& source, const ValidatedFrame& frame) {
   Network& network = *source.network;
@@ -53,9 +100,34 @@ void Pipeline::continue_broadcast(LocalPort& port, size_t max_peer_count) {
   }
 }
 
+void Pipeline::finish_broadcast(LocalPort& port) {
+  if (!port.broadcast.peers.empty()) {
+    continue_broadcast(port, SIZE_MAX);
+    complete_batch();
+  }
+}
+
 void Pipeline::finish_broadcasts() {
   while (!broadcasting_ports_.empty()) {
-    continue_broadcast(*broadcasting_ports_.back(), SIZE_MAX);
+    finish_broadcast(*broadcasting_ports_.back());
+  }
+}
+
+void Pipeline::send_affected_copies(const schema::TableUpdate& update) {
+  for (LocalPort* port : std::vector(broadcasting_ports_)) {
+    if (is_sender_affected(*port->vm, update)) {
+      finish_broadcast(*port);
+      continue;
+    }
+    auto& peers = port->broadcast.peers;
+    for (const wire::Ipv4Address host : list_affected_hosts(tables, *port->vm, update)) {
+      const auto peer = std::ranges::lower_bound(
+          peers, host, {}, [](const auto& entry) { return entry->get_address(); });
+      if (peer != peers.end() && (*peer)->get_address() == host) {
+        std::rotate(peer, peer + 1, peers.end());
+        continue_broadcast(*port, 1);
+      }
+    }
     complete_batch();
   }
 }

@@ -177,9 +177,50 @@ TEST_F(WideBroadcast, TakesSeveralPollsAndPrecedesItsPortsLaterFrames) {
   }
 }
 
-TEST_F(WideBroadcast, IsFinishedBeforeTheTablesChange) {
-  fleet.send_frame(sender, sender.make_frame(wire::kBroadcastMac));
+TEST_F(WideBroadcast, ATableChangeSendsOnlyTheCopyForTheChangedHost) {
+  const Buffer frame = sender.make_frame(wire::kBroadcastMac);
+  fleet.send_frame(sender, frame);
   fleet.add_vm(1);
+  EXPECT_EQ(count_receivers(), 9);
+  EXPECT_THAT(members.front()->received_frames, ElementsAre(frame));
+  while (engine.has_unsent_frames(sender.port_id)) {
+    engine.poll_port(sender.port_id);
+  }
+  fleet.advance(100ms);
+  for (const TestVm* member : members) {
+    EXPECT_THAT(member->received_frames, ElementsAre(frame));
+  }
+}
+
+TEST_F(WideBroadcast, ContinuesAfterTheRemovalOfAHost) {
+  fleet.send_frame(sender, sender.make_frame(wire::kBroadcastMac));
+  schema::TableUpdate update;
+  update.add_removed_hosts(get_address(2));
+  schema::VmKey& vm = *update.add_removed_vms();
+  vm.set_vni(kVni);
+  vm.set_mac(members[1]->mac);
+  engine.apply_tables(update);
+  while (engine.has_unsent_frames(sender.port_id)) {
+    engine.poll_port(sender.port_id);
+  }
+  members.erase(members.begin() + 1);
+  EXPECT_EQ(count_receivers(), members.size());
+}
+
+TEST_F(WideBroadcast, IsFinishedBeforeItsNetworkChanges) {
+  fleet.send_frame(sender, sender.make_frame(wire::kBroadcastMac));
+  fleet.set_network(kVni);
+  EXPECT_FALSE(engine.has_unsent_frames(sender.port_id));
+  EXPECT_EQ(count_receivers(), members.size());
+}
+
+TEST_F(WideBroadcast, IsFinishedBeforeItsSenderIsRemoved) {
+  fleet.send_frame(sender, sender.make_frame(wire::kBroadcastMac));
+  schema::TableUpdate update;
+  schema::VmKey& vm = *update.add_removed_vms();
+  vm.set_vni(kVni);
+  vm.set_mac(sender.mac);
+  engine.apply_tables(update);
   EXPECT_FALSE(engine.has_unsent_frames(sender.port_id));
   EXPECT_EQ(count_receivers(), members.size());
 }
