@@ -205,6 +205,17 @@ class NetworkCheck {
 
   void check_remote_entries() {
     const Link& tunnel = network_.vxlan_device;
+    if (tunnel.settings.get_integer(IFLA_VXLAN_LEARNING) == 0 &&
+        tunnel.port_settings.get_integer(IFLA_BRPORT_LEARNING) != 0 &&
+        std::ranges::any_of(network_.fdb_entries, [](const FdbEntry& entry) {
+          return entry.remote_address && entry.is_movable;
+        })) {
+      add_problem(
+          "a routing daemon writes the entries of {0}, but its bridge learns on that port: the "
+          "guests' entries would be sticky, and no VM could migrate to an unmanaged host; run "
+          "`bridge link set dev {0} learning off`",
+          tunnel.name);
+    }
     std::map<uint64_t, bool> is_unanswered_by_mac;
     // Only the VXLAN device's entry tells the host.
     std::map<uint64_t, uint32_t> host_by_mac;

@@ -14,7 +14,7 @@ bool has_static_entries(Netlink& netlink, const ExpectedDevice& device) {
   }
   std::set<uint64_t> missing_macs(device.static_macs.begin(), device.static_macs.end());
   for (const FdbEntry& entry : netlink.list_fdb_entries(device.link.ifindex)) {
-    if (entry.kind == FdbEntry::Kind::kStatic && !entry.is_movable) {
+    if (entry.kind == FdbEntry::Kind::kStatic) {
       missing_macs.erase(entry.mac);
     }
   }

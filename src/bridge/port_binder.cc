@@ -1,6 +1,7 @@
 #include "bridge/port_binder.h"
 
 #include <fmt/format.h>
+#include <linux/if_link.h>
 
 #include <algorithm>
 #include <array>
@@ -412,6 +413,8 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     attach_tunnel(vxlan_network, all_links);
   }
 
+  follow_tunnel_learning(vxlan_network);
+
   if (is_first_network && steering_.get_owner() == kOwnerDaemon) {
     std::ranges::move(list_upper_guest_problems(vxlan_network.bridge, links),
                       std::back_inserter(state_->problems));
@@ -609,6 +612,23 @@ void PortBinder::remove_obsolete_pins() {
   std::erase_if(pinned_entries_, [&](const auto& key) { return !awaited_entries_.contains(key); });
 }
 
+void PortBinder::follow_tunnel_learning(const VxlanNetwork& network) {
+  const Link& tunnel = network.vxlan_device;
+  if (tunnel.ifindex == 0 || tunnel.port_settings.get_integer(IFLA_BRPORT_LEARNING) != 0) {
+    tunnels_without_learning_.erase(tunnel.ifindex);
+    return;
+  }
+  tunnels_without_learning_.insert(tunnel.ifindex);
+  // A port can have moved an entry that is not sticky before it was attached.
+  if (std::ranges::any_of(network.guest_ports, [&](const Link& port) {
+        return new_ifindexes_.contains(port.ifindex);
+      })) {
+    for (const Link& port : network.guest_ports) {
+      written_slots_.erase(&steering_.get_slots()[slot_by_ifindex_[port.ifindex]]);
+    }
+  }
+}
+
 bool PortBinder::has_sent_early(SteeringSlot& slot, uint64_t mac) {
   // Before the port was attached, only the bridge and its other ports have seen the frames.
   return load_shared(slot.claimed_mac) == mac ||
@@ -709,7 +729,10 @@ void PortBinder::set_location(SteeringSlot& slot, const std::vector<uint64_t>& e
     if (steering_.get_owner() == kOwnerDaemon &&
         (static_macs_[&slot] != exclusive_macs || !written_slots_.contains(&slot))) {
       for (const uint64_t mac : exclusive_macs) {
-        netlink_.add_fdb_entry({.ifindex = static_cast<int>(slot.ifindex), .mac = mac});
+        netlink_.add_fdb_entry(
+            {.ifindex = static_cast<int>(slot.ifindex),
+             .mac = mac,
+             .is_movable = tunnels_without_learning_.contains(slot.tunnel_ifindex)});
       }
       static_macs_[&slot] = exclusive_macs;
       written_slots_.insert(&slot);

@@ -161,6 +161,8 @@ class PortBinder {
   /// Removes the `pinned_entries_` that are not in `awaited_entries_`. A sticky entry does not
   /// expire while its address is in use on any port.
   void remove_obsolete_pins();
+  /// Updates `tunnels_without_learning_`.
+  void follow_tunnel_learning(const VxlanNetwork& network);
   /// True if the guest has sent from `mac` before its port was identified.
   bool has_sent_early(SteeringSlot& slot, uint64_t mac);
   void clear_identity(SteeringSlot& slot);
@@ -214,6 +216,9 @@ class PortBinder {
   std::map<uint32_t, std::set<AddressKey>> address_keys_by_vni_;
   /// The keys of the classifier's drop counters.
   std::map<uint32_t, std::set<uint64_t>> counted_macs_by_vni_;
+  /// By ifindex. No frame from such a tunnel moves an entry, so its guests' entries are not sticky.
+  /// FRR would announce a sticky one as an address that no other host may learn.
+  std::set<uint32_t> tunnels_without_learning_;
   /// The networks whose addresses have not changed since remove_outdated_entries().
   std::set<uint32_t> checked_vnis_;
   /// The VXLAN device's ifindex, the address and the VLAN, for each entry of

@@ -108,6 +108,7 @@ class Evpn(Cloud):
             macs = json.loads(output[output.find("{"):] or "{}").get("macs", {})
             return macs.get(guest.mac, {}).get("remoteVtep")
 
+        assert "sticky" not in guest.host.run_shell(f"bridge fdb show dev {guest.port}")
         for host in self.hosts:
             if host is not guest.host:
                 wait_until(

@@ -139,3 +139,19 @@ def test_routed_bridge_and_ipv6_underlay_are_refused_by_name(fleet):
         refusal = host.take_over(check=False)
         assert refusal.returncode == 3 and cause in refusal.stderr
         assert host.get_owner() == "kernel"
+
+
+def test_routing_daemon_needs_a_tunnel_port_that_does_not_learn(fleet):
+    """FRR announces a sticky entry as an address that no other host may learn."""
+    hosts = fleet.create_hosts(2, Layout(vxlan_options="dstport 4789 local {address} nolearning"))
+    local, remote = map(TapGuest, hosts)
+    fleet.apply_inventory()
+    hosts[0].run_shell(f"bridge fdb add {remote.mac} dev vxlan100 self dynamic extern_learn "
+                       f"dst {hosts[1].address}")
+    refusal = hosts[0].take_over(check=False)
+    assert refusal.returncode == 3 and "vxlan100 learning off" in refusal.stderr
+    hosts[0].run_shell("bridge link set dev vxlan100 learning off")
+    hosts[0].take_over()
+    wait_until(lambda: f"{local.mac} master br100 static"
+               in hosts[0].run_shell(f"bridge fdb show dev {local.port}"),
+               "the guest has a static entry that is not sticky")
