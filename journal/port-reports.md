@@ -25,7 +25,7 @@ is armed, the new host decides when the guest has arrived, with no controller.
 | Option | Verdict |
 |---|---|
 | Arm at the second port, and undo the move if the old guest still sends | Not built. Any host could take any VM for seconds, and an idle one for good |
-| Wait until the old port has gone | Built, as the rule for hypervisors without libvirt. The guest is cut off from its arrival until the old QEMU exits |
+| Wait until the old port has gone | Built, as the rule for hypervisors other than libvirt and [Proxmox](port-marks.md). The guest is cut off from its arrival until the old QEMU exits |
 | Look for QEMU's migration thread on the old host | Not built. It starts after the destination's hook has returned, so the hook could not wait for the move. It would serve Proxmox |
 | **The old host reports that libvirt is migrating the domain** | Chosen. libvirt writes that into the domain's status file before it contacts the destination |
 
