@@ -9,11 +9,13 @@
 
 namespace overlay::io {
 
+/// How many frames ahead of a copy the buffers are prefetched.
+inline constexpr size_t kPrefetchDistance = 2;
+
 /// Calls `write_frame(index, buffer)` for a prefix of at most datapath::kBatchSize frames, commits
 /// them and returns their count. `get_source(index)` returns the bulk of what it will copy.
 size_t write_frames(auto& target, std::span<const uint32_t> frame_sizes, auto get_source,
                     auto write_frame) {
-  constexpr size_t kPrefetchDistance = 2;
   std::array<uint8_t*, datapath::kBatchSize> buffers;
   size_t index = 0;
   while (index < frame_sizes.size()) {

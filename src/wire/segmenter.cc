@@ -2,10 +2,17 @@
 
 #include <cstring>
 
+#include "wire/copy.h"
 #include "wire/headers.h"
-#include "wire/ip_size.h"
+#include "wire/wide_checksum.h"
 
 namespace overlay::wire::offload {
+namespace {
+
+/// Adding the result to a Checksum removes `word` from it.
+constexpr uint32_t negate_word(uint32_t word) { return ~word; }
+
+}  // namespace
 
 bool complete_checksum(const OffloadHeader& header, MutableBytes frame) {
   if ((header.flags & kNeedsChecksum) == 0) {
@@ -16,8 +23,9 @@ bool complete_checksum(const OffloadHeader& header, MutableBytes frame) {
     return false;
   }
   // 0xFFFF in place of 0 is required for UDP and equivalent for TCP.
-  store_big_endian(frame.data() + field_offset,
-                   finish_udp_checksum(Checksum().add_bytes(frame.subspan(header.checksum_start))));
+  store_big_endian(
+      frame.data() + field_offset,
+      finish_udp_checksum(Checksum().add_word(sum_bytes(frame.subspan(header.checksum_start)))));
   return true;
 }
 
@@ -53,7 +61,28 @@ std::optional<Segmenter> Segmenter::parse_headers(const OffloadHeader& header, B
   }
   segmenter.headers_ = head.first(headers_size);
   segmenter.payload_size_ = packet_size - headers_size;
+  segmenter.sum_common_fields();
   return segmenter;
+}
+
+void Segmenter::sum_common_fields() {
+  const uint8_t* ip = &headers_[ip_offset_];
+  const uint8_t* tcp = &headers_[tcp_offset_];
+  if (is_ipv4_) {
+    ip_sum_.add_bytes({ip, tcp})
+        .add_word(negate_word(load_big_endian<uint16_t>(ip + kIpv4SizeOffset)))
+        .add_word(negate_word(load_big_endian<uint16_t>(ip + kIpv4IdentificationOffset)))
+        .add_word(negate_word(load_big_endian<uint16_t>(ip + kIpv4ChecksumOffset)));
+  }
+  // The checksum field holds the pseudo-header's sum with the whole packet's length.
+  transport_sum_.add_bytes(headers_.subspan(tcp_offset_))
+      .add_word(negate_word(headers_.size() - tcp_offset_ + payload_size_));
+  if (is_udp_) {
+    transport_sum_.add_word(negate_word(load_big_endian<uint16_t>(tcp + kUdpSizeOffset)));
+  } else {
+    transport_sum_.add_word(negate_word(load_big_endian<uint32_t>(tcp + kTcpSequenceOffset)))
+        .add_word(negate_word(tcp[kTcpFlagsOffset]));
+  }
 }
 
 size_t Segmenter::write_segment(size_t segment_index, uint8_t* output) const {
@@ -62,43 +91,45 @@ size_t Segmenter::write_segment(size_t segment_index, uint8_t* output) const {
   return finish_segment(segment_index, output);
 }
 
+// No field is loaded from `output`, because that would wait for the stores before it.
 size_t Segmenter::finish_segment(size_t segment_index, uint8_t* output) const {
   const size_t offset = segment_index * segment_size_;
   const Bytes payload(output + headers_.size(), get_payload_size(segment_index));
-  std::memcpy(output, headers_.data(), headers_.size());
   const size_t frame_size = headers_.size() + payload.size();
+  copy_bytes(output, headers_);
 
   uint8_t* ip = output + ip_offset_;
   if (is_ipv4_) {
-    uint8_t* identification = ip + kIpv4IdentificationOffset;
-    store_big_endian<uint16_t>(identification,
-                               load_big_endian<uint16_t>(identification) + segment_index);
+    const uint16_t ip_size = frame_size - ip_offset_;
+    const uint16_t identification =
+        load_big_endian<uint16_t>(&headers_[ip_offset_ + kIpv4IdentificationOffset]) +
+        segment_index;
+    store_big_endian(ip + kIpv4SizeOffset, ip_size);
+    store_big_endian(ip + kIpv4IdentificationOffset, identification);
+    store_big_endian(ip + kIpv4ChecksumOffset,
+                     Checksum(ip_sum_).add_word(ip_size).add_word(identification).finish());
+  } else {
+    store_big_endian<uint16_t>(ip + kIpv6SizeOffset, frame_size - ip_offset_ - kIpv6HeaderSize);
   }
-  store_ip_size({ip, output + tcp_offset_}, is_ipv4_, frame_size - ip_offset_);
 
   uint8_t* tcp = output + tcp_offset_;
-  const uint32_t tcp_header_size = headers_.size() - tcp_offset_;
+  const uint32_t tcp_size = frame_size - tcp_offset_;
+  Checksum checksum = Checksum(transport_sum_).add_word(tcp_size).add_word(sum_bytes(payload));
   if (is_udp_) {
-    store_big_endian<uint16_t>(tcp + kUdpSizeOffset, tcp_header_size + payload.size());
-  } else {
-    store_big_endian<uint32_t>(tcp + kTcpSequenceOffset,
-                               load_big_endian<uint32_t>(tcp + kTcpSequenceOffset) + offset);
-    if (segment_index > 0) {
-      tcp[kTcpFlagsOffset] &= ~kTcpWindowReduced;
-    }
-    if (offset + payload.size() < payload_size_) {
-      tcp[kTcpFlagsOffset] &= ~(kTcpFin | kTcpPush);
-    }
+    store_big_endian<uint16_t>(tcp + kUdpSizeOffset, tcp_size);
+    store_big_endian(tcp + kUdpChecksumOffset, finish_udp_checksum(checksum.add_word(tcp_size)));
+    return frame_size;
   }
-  // The checksum field holds the pseudo-header's sum with the whole packet's length. Adding the
-  // complement of that length removes it.
-  const Checksum checksum = Checksum()
-                                .add_word(~static_cast<uint32_t>(tcp_header_size + payload_size_))
-                                .add_word(tcp_header_size + payload.size())
-                                .add_bytes({tcp, tcp_header_size})
-                                .add_bytes(payload);
-  store_big_endian(tcp + (is_udp_ ? kUdpChecksumOffset : kTcpChecksumOffset),
-                   is_udp_ ? finish_udp_checksum(checksum) : checksum.finish());
+  const uint32_t sequence_number =
+      load_big_endian<uint32_t>(&headers_[tcp_offset_ + kTcpSequenceOffset]) + offset;
+  const bool is_last = offset + payload.size() == payload_size_;
+  const uint8_t flags = headers_[tcp_offset_ + kTcpFlagsOffset] &
+                        ~(segment_index == 0 ? 0 : kTcpWindowReduced) &
+                        ~(is_last ? 0 : kTcpFin | kTcpPush);
+  store_big_endian(tcp + kTcpSequenceOffset, sequence_number);
+  tcp[kTcpFlagsOffset] = flags;
+  store_big_endian(tcp + kTcpChecksumOffset,
+                   checksum.add_word(sequence_number).add_word(flags).finish());
   return frame_size;
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "wire/bytes.h"
+#include "wire/checksum.h"
 #include "wire/offload_header.h"
 
 namespace overlay::wire::offload {
@@ -11,7 +12,8 @@ namespace overlay::wire::offload {
 /// Finishes the checksum that `header` asks for, if any. Returns false if it is outside `frame`.
 bool complete_checksum(const OffloadHeader& header, MutableBytes frame);
 
-/// Splits a TCP or UDP packet into checksummed frames, as a NIC with segmentation offload does.
+/// Splits a TCP or UDP packet into checksummed frames, as a NIC with segmentation offload does. The
+/// packet's headers must not change while it does.
 class Segmenter {
  public:
   /// Empty unless `frame` is a TCP or UDP packet that agrees with `header`.
@@ -40,6 +42,7 @@ class Segmenter {
 
  private:
   Segmenter() = default;
+  void sum_common_fields();
 
   Bytes headers_;
   size_t payload_size_ = 0;
@@ -47,6 +50,9 @@ class Segmenter {
   /// Of the TCP or UDP header.
   size_t tcp_offset_ = 0;
   size_t segment_size_ = 0;
+  /// The sums of the fields that all segments have in common.
+  Checksum ip_sum_;
+  Checksum transport_sum_;
   bool is_ipv4_ = false;
   bool is_udp_ = false;
 };

@@ -6,7 +6,7 @@
 namespace overlay::wire {
 
 /// Returns a value for Checksum::add_word() that has the effect of Checksum::add_bytes(`bytes`).
-/// `bytes` has at most 64 KiB.
+/// `bytes` has at most 128 KiB.
 extern uint32_t (*sum_bytes)(Bytes bytes);
 
 /// The checksum of words in host byte order whose sum is `sum`. It is 0 if they included a correct

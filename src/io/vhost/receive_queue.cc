@@ -267,7 +267,11 @@ size_t ReceiveQueue::write_packet(CoalescedPacket& packet, std::span<const wire:
   const size_t headers_size = packet.offload.header_size;
   const size_t segment_size = packet.offload.segment_size;
   const size_t packet_size = (frames.size() - 1) * segment_size + frames.back().size();
-  prefetch_buffers(can_merge_buffers_ ? frames.size() : 1);
+  if (const size_t count =
+          count_available(can_merge_buffers_ ? std::min(frames.size(), datapath::kBatchSize) : 1)) {
+    std::array<uint16_t, datapath::kBatchSize> heads;
+    load_heads(count, heads.data());
+  }
   const BufferRun run = collect_buffers(packet_size);
   if (run.missing_size > 0) {
     // A driver may supply further buffers only once it has received something.
@@ -284,8 +288,14 @@ size_t ReceiveQueue::write_packet(CoalescedPacket& packet, std::span<const wire:
   ExtentCursor cursor(extents_.data());
   write_net_header(cursor, packet.offload, run.buffer_count);
   write_bytes(cursor, wire::Bytes(packet.headers).first(headers_size));
-  for (const wire::Bytes frame : frames) {
-    write_bytes(cursor, frame.subspan(headers_size));
+  ExtentCursor prefetch_cursor = cursor;
+  for (size_t index = 0, prefetched_count = 0; index < frames.size(); ++index) {
+    for (; prefetched_count < std::min(index + kPrefetchDistance + 1, frames.size());
+         ++prefetched_count) {
+      prefetch_cursor.prefetch_bytes<Access::kWrite>(frames[prefetched_count].size() -
+                                                     headers_size);
+    }
+    write_bytes(cursor, frames[index].subspan(headers_size));
   }
   extents_.clear();
   next_index_ += run.buffer_count;

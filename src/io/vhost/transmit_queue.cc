@@ -1,7 +1,7 @@
 #include "io/vhost/transmit_queue.h"
 
 #include "datapath/port.h"
-#include "io/copy.h"
+#include "io/frame_writer.h"
 #include "wire/segmenter.h"
 
 namespace overlay::io::vhost {
@@ -17,6 +17,18 @@ constexpr size_t kMaxHeadersSize = 512;
 
 /// True if the virtio-net header at `data` has flags or a segmentation type.
 bool requests_offload(const uint8_t* data) { return wire::load_big_endian<uint16_t>(data) != 0; }
+
+bool needs_segmentation(const OffloadHeader& header) {
+  return header.segmentation_type != wire::offload::kSegmentationNone;
+}
+
+/// The barrier stops the compiler from loading a field from guest memory again.
+OffloadHeader load_offload_header(const uint8_t* data) {
+  OffloadHeader header;
+  std::memcpy(&header, data, sizeof(header));
+  asm("" : "+m"(header));
+  return header;
+}
 
 }  // namespace
 
@@ -55,6 +67,21 @@ void TransmitQueue::complete_interrupted_batch() {
   store_once(get_consumed_index(), next_index_);
 }
 
+TransmitQueue::ChainResult TransmitQueue::copy_frame(const OffloadHeader& header, size_t size,
+                                                     wire::Bytes& frame, auto write_bytes) {
+  if (!batch_.arena.has_room(size)) {
+    return {.is_finished = false};
+  }
+  const wire::MutableBytes copy(batch_.arena.allocate_frame(size), size);
+  write_bytes(copy.data());
+  if (!wire::offload::complete_checksum(header, copy)) {
+    ++counters_.invalid_buffers;
+    return {};
+  }
+  frame = copy;
+  return {.frame_count = 1};
+}
+
 size_t TransmitQueue::read_frames(std::span<wire::Bytes> frames, size_t max_buffer_count) {
   frames = frames.first(std::min(frames.size(), datapath::kBatchSize));
   const size_t buffer_count = count_available(std::min(frames.size(), max_buffer_count));
@@ -81,16 +108,24 @@ size_t TransmitQueue::read_frames(std::span<wire::Bytes> frames, size_t max_buff
     const uint16_t head = *next_head++;
     const Descriptor descriptor = load_descriptor(descriptors_[head & index_mask_]);
     const uint8_t* data = translate_buffer(descriptor.address, descriptor.size);
-    if (head <= index_mask_ && (descriptor.flags | record | copied_extent_count_) == 0 &&
-        data != nullptr && descriptor.size - min_buffer_size <= size_range &&
-        !(has_offloads && requests_offload(data))) [[likely]] {
-      const wire::Bytes frame(data + net_header_size_, descriptor.size - net_header_size_);
-      prefetch_frame_head<Access::kRead>(frame.data(), frame.size());
-      frames[frame_count++] = frame;
+    const bool is_contiguous = head <= index_mask_ &&
+                               (descriptor.flags | record | copied_extent_count_) == 0 &&
+                               data != nullptr && descriptor.size - min_buffer_size <= size_range;
+    const uint32_t size = descriptor.size - net_header_size_;
+    if (is_contiguous && !(has_offloads && requests_offload(data))) [[likely]] {
+      prefetch_frame_head<Access::kRead>(data + net_header_size_, size);
+      frames[frame_count++] = {data + net_header_size_, size};
       write_used_element(index, head, 0);
       continue;
     }
-    const ChainResult result = read_chain(head, frames.subspan(frame_count));
+    const OffloadHeader header = is_contiguous ? load_offload_header(data) : OffloadHeader();
+    const ChainResult result =
+        is_contiguous && !needs_segmentation(header)
+            ? copy_frame(header, size, frames[frame_count],
+                         [&](uint8_t* output) {
+                           copy_bytes(output, {data + net_header_size_, size});
+                         })
+            : read_chain(head, frames.subspan(frame_count));
     frame_count += result.frame_count;
     if (!result.is_finished) {
       write_used_element(index, head, kProgressMark | read_segment_count_);
@@ -164,7 +199,7 @@ TransmitQueue::ChainResult TransmitQueue::read_packet(size_t size, std::span<wir
   if (has_offloads_) {
     ExtentCursor(extents_.data()).read_bytes(reinterpret_cast<uint8_t*>(&header), sizeof(header));
   }
-  if (header.segmentation_type != wire::offload::kSegmentationNone) {
+  if (needs_segmentation(header)) {
     return segment_packet(header, size, frames);
   }
   const Extent& last = extents_.back();
@@ -173,19 +208,11 @@ TransmitQueue::ChainResult TransmitQueue::read_packet(size_t size, std::span<wir
     prefetch_frame_head<Access::kRead>(frames[0].data(), size);
     return {.frame_count = 1};
   }
-  if (!batch_.arena.has_room(size)) {
-    return {.is_finished = false};
-  }
-  const wire::MutableBytes frame(batch_.arena.allocate_frame(size), size);
-  ExtentCursor cursor(extents_.data());
-  cursor.skip_bytes(net_header_size_);
-  cursor.read_bytes(frame.data(), size);
-  if (!wire::offload::complete_checksum(header, frame)) {
-    ++counters_.invalid_buffers;
-    return {};
-  }
-  frames[0] = frame;
-  return {.frame_count = 1};
+  return copy_frame(header, size, frames[0], [&](uint8_t* output) {
+    ExtentCursor cursor(extents_.data());
+    cursor.skip_bytes(net_header_size_);
+    cursor.read_bytes(output, size);
+  });
 }
 
 TransmitQueue::ChainResult TransmitQueue::segment_packet(const OffloadHeader& header, size_t size,
@@ -205,7 +232,13 @@ TransmitQueue::ChainResult TransmitQueue::segment_packet(const OffloadHeader& he
   const size_t headers_size = segmenter->get_headers_size();
   cursor.skip_bytes(segmenter->get_payload_offset(read_segment_count_));
   size_t frame_count = 0;
-  for (; read_segment_count_ < segment_count; ++read_segment_count_) {
+  ExtentCursor prefetch_cursor = cursor;
+  for (size_t prefetched_count = read_segment_count_; read_segment_count_ < segment_count;
+       ++read_segment_count_) {
+    for (; prefetched_count < std::min(read_segment_count_ + kPrefetchDistance + 1, segment_count);
+         ++prefetched_count) {
+      prefetch_cursor.prefetch_bytes<Access::kRead>(segmenter->get_payload_size(prefetched_count));
+    }
     const size_t payload_size = segmenter->get_payload_size(read_segment_count_);
     if (frame_count == frames.size() || !batch_.arena.has_room(headers_size + payload_size)) {
       return {.frame_count = frame_count, .is_finished = false};

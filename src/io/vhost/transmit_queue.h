@@ -66,6 +66,9 @@ class TransmitQueue : public Virtqueue {
   /// Copies the next of `extents_`, which are too many for one batch. Once it has copied the last,
   /// it replaces them with the copy and returns true.
   bool continue_copy();
+  /// Sets `frame` to the `size` bytes that `write_bytes(output)` writes, with a finished checksum.
+  ChainResult copy_frame(const wire::offload::OffloadHeader& header, size_t size,
+                         wire::Bytes& frame, auto write_bytes);
   /// These read the packet in `extents_`, which has `size` bytes behind its virtio-net header.
   ChainResult read_packet(size_t size, std::span<wire::Bytes> frames);
   ChainResult segment_packet(const wire::offload::OffloadHeader& header, size_t size,

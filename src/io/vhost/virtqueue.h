@@ -113,6 +113,14 @@ class Virtqueue {
     void skip_bytes(size_t size) {
       advance(size, [](const Extent&) {});
     }
+    template <Access kAccess>
+    void prefetch_bytes(size_t size) {
+      advance(size, [](const Extent& part) {
+        for (size_t offset = 0; offset < part.size; offset += kCacheLineSize) {
+          prefetch_line<kAccess>(part.data + offset);
+        }
+      });
+    }
     void read_bytes(uint8_t* output, size_t size) {
       advance(size, [&](const Extent& part) {
         output = copy_bytes(output, {part.data, part.size});
