@@ -18,9 +18,42 @@ constexpr size_t kMargin = 1024;
 constexpr size_t kRegionSize = kPageSize - 2 * kMargin;
 constexpr uint8_t kMarginByte = 0xA5;
 
+const TcpPacket kPacket(/*is_ipv4=*/true, 700, 100);
+
+/// Random bytes hardly ever form a valid ring. This one has `kPacket` in two descriptors, or
+/// receive buffers.
+void write_valid_ring(const vhost::QueueConfig& config, bool is_transmit, uint8_t* region) {
+  constexpr uint32_t kPacketAddress = 256;
+  constexpr uint32_t kBufferSize = 200;
+  auto* available = reinterpret_cast<uint16_t*>(region + config.available_address);
+  auto* descriptors = reinterpret_cast<vhost::Descriptor*>(region + config.descriptor_address);
+  available[1] = config.size;
+  for (uint16_t index = 0; index < config.size; ++index) {
+    available[2 + index] = is_transmit ? 0 : index;
+    descriptors[index] = {kPacketAddress + index * kBufferSize, kBufferSize,
+                          vhost::kDescriptorWrite, 0};
+  }
+  if (is_transmit) {
+    const uint32_t size = vhost::kNetHeaderSize + kPacket.frame.size();
+    descriptors[0] = {kPacketAddress, kBufferSize, vhost::kDescriptorNext, 1};
+    descriptors[1] = {kPacketAddress + kBufferSize, size - kBufferSize, 0, 0};
+    std::memcpy(region + kPacketAddress, &kPacket.header, sizeof(kPacket.header));
+    std::ranges::copy(kPacket.frame, region + kPacketAddress + vhost::kNetHeaderSize);
+  }
+}
+
+/// Changes the rings or the packet's headers.
+void change_bytes(FuzzedDataProvider& input, uint8_t* region) {
+  while (input.ConsumeBool()) {
+    const auto offset = input.ConsumeIntegralInRange<size_t>(0, 400);
+    region[offset] = input.ConsumeIntegral<uint8_t>();
+  }
+}
+
 void exercise_transmit_queue(vhost::TransmitQueue queue, vhost::TransmitBatch& batch,
-                             wire::Bytes region) {
+                             wire::MutableBytes region, FuzzedDataProvider& input) {
   for (int round = 0; round < 3; ++round) {
+    change_bytes(input, region.data());
     batch.clear();
     std::array<wire::Bytes, 5> frames;
     for (const wire::Bytes frame : std::span(frames).first(queue.read_frames(frames))) {
@@ -36,8 +69,10 @@ void exercise_transmit_queue(vhost::TransmitQueue queue, vhost::TransmitBatch& b
   }
 }
 
-void exercise_receive_queue(vhost::ReceiveQueue queue, std::span<const uint32_t> sizes) {
+void exercise_receive_queue(vhost::ReceiveQueue queue, std::span<const uint32_t> sizes,
+                            uint8_t* region, FuzzedDataProvider& input) {
   for (int round = 0; round < 3; ++round) {
+    change_bytes(input, region);
     std::vector<uint8_t*> buffers(sizes.size());
     const size_t count = queue.reserve_frames(sizes, buffers.data());
     FUZZ_CHECK(count <= sizes.size());
@@ -45,8 +80,7 @@ void exercise_receive_queue(vhost::ReceiveQueue queue, std::span<const uint32_t>
       std::memset(buffers[index], round, sizes[index]);
     }
     queue.commit_frames();
-    static const TcpPacket packet(/*is_ipv4=*/true, 700, 200);
-    static const std::vector<Buffer> segments = segment_packet(packet.header, packet.frame);
+    static const std::vector<Buffer> segments = segment_packet(kPacket.header, kPacket.frame);
     FUZZ_CHECK(queue.send_frames(std::vector<wire::Bytes>(segments.begin(), segments.end())) <=
                segments.size());
     queue.publish_used();
@@ -81,15 +115,19 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                                      .available_address = 0,
                                      .used_address = 160,
                                      .log_address = input.ConsumeIntegral<uint64_t>()};
-  input.ConsumeData(region, kRegionSize);
+  if (input.ConsumeBool()) {
+    write_valid_ring(config, is_transmit, region);
+  } else {
+    input.ConsumeData(region, kRegionSize);
+  }
 
   vhost::QueueCounters counters;
   if (is_transmit) {
     vhost::TransmitBatch batch;
     exercise_transmit_queue({memory, config, features, counters, wire::kMaxFrameSize, batch}, batch,
-                            {region, kRegionSize});
+                            {region, kRegionSize}, input);
   } else {
-    exercise_receive_queue({memory, config, features, counters}, sizes);
+    exercise_receive_queue({memory, config, features, counters}, sizes, region, input);
   }
   FUZZ_CHECK(std::count(region - kMargin, region, kMarginByte) == kMargin);
   FUZZ_CHECK(std::count(region + kRegionSize, region + kRegionSize + kMargin, kMarginByte) ==
