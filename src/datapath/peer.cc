@@ -273,7 +273,8 @@ protocol::PathSet Peer::get_unrepeatable_paths() const {
 protocol::PathSet Peer::get_full_window_paths() const {
   // A pause that the hold pool cannot sustain would only displace other frames.
   return tracker_.select_paths([&](const SentRing& ring) {
-    return ring.packet_count >= kWindowPacketCount && ring.uncopied_until < ring.head->sent_at &&
+    return ring.packet_count >= kWindowPacketCount &&
+           std::max(ring.uncopied_until, ring.uncopied_tcp_until) < ring.head->sent_at &&
            !context_.hold_pool.is_nearly_full({}, kPausedWindowCount * ring.byte_count);
   });
 }

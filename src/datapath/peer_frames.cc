@@ -313,9 +313,10 @@ void Peer::resend_frames(const paths::LastFrame& last_frame, Time last_delivery,
   };
   const Time start_time = context_.lane_record.get_start_time();
   const Time resend_start = std::max(drained_until, context_.now - kMaxHoldTime);
-  tracker_.on_fence_report(last_frame, last_delivery, resend_start,
-                           /*may_hold_earlier_frames=*/resend_start < start_time, resend_packet);
-  if (max_size != 0) {
+  const bool has_uncopied_loss = tracker_.on_fence_report(
+      last_frame, last_delivery, resend_start,
+      /*may_hold_earlier_frames=*/resend_start < start_time, resend_packet);
+  if (max_size != 0 || has_uncopied_loss) {
     lanes_.start_quarantine(path);
   }
   if (max_size > lanes_.get_path(path).get_mtu().get_limit()) {

@@ -258,7 +258,7 @@ bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& re
                                        : Base::kUnverified;
   log.acknowledged_key = position->is_verified ? report.get_key() : DeliveryReport::Key{};
   log.acknowledged_until = last.sent_at;
-  for (Time* time : {&ring.uncopied_until, &log.overtaken_until}) {
+  for (Time* time : {&ring.uncopied_until, &ring.uncopied_tcp_until, &log.overtaken_until}) {
     *time = (*time <= last.sent_at && is_whole) || position->is_end_of(ring) ? kDistantPast : *time;
   }
   ring.base_count = report.get_count();
@@ -429,7 +429,7 @@ protocol::MarkerVerdict DeliveryTracker::on_marker_report(const paths::LastFrame
   return verdict;
 }
 
-void DeliveryTracker::on_fence_report(const paths::LastFrame& last_frame, Time last_delivery,
+bool DeliveryTracker::on_fence_report(const paths::LastFrame& last_frame, Time last_delivery,
                                       Time resend_start, bool may_hold_earlier_frames,
                                       const LossHandler& on_loss) {
   const DeliveryReport report(last_frame);
@@ -466,6 +466,7 @@ void DeliveryTracker::on_fence_report(const paths::LastFrame& last_frame, Time l
   }
   store_.free_packets(log.ring, nullptr);
   set_base(log, report);
+  return std::exchange(log.ring.uncopied_tcp_until, kDistantPast) > resend_start;
 }
 
 void DeliveryTracker::save(state::DeliveryTracker& saved, HeldFrameCodec& codec) const {
@@ -493,7 +494,8 @@ void DeliveryTracker::save(state::DeliveryTracker& saved, HeldFrameCodec& codec)
     }
     state::SentRing& saved_ring = *saved.add_rings();
     saved_ring.set_path(path);
-    saved_ring.set_uncopied_until(protocol::write_time(ring.uncopied_until));
+    saved_ring.set_uncopied_until(
+        protocol::write_time(std::max(ring.uncopied_until, ring.uncopied_tcp_until)));
     saved_ring.set_overtaken_until(protocol::write_time(log.overtaken_until));
     if (ring.base_count) {
       saved_ring.set_base_count(*ring.base_count);

@@ -7,6 +7,7 @@
 #include "common/prefetch.h"
 #include "datapath/transport/delivery_report.h"
 #include "datapath/transport/size_losses.h"
+#include "wire/frame_sample.h"
 
 namespace overlay::datapath {
 
@@ -71,7 +72,9 @@ class DeliveryTracker {
     packet.outer_size = packet.is_unleased ? 0 : packet.outer_size;
     SentPacket& added = store_.add_packet(ring, packet, frame);
     if (frame.bytes.size() != packet.frame_size || frame.bytes.empty() || packet.frame_count != 1) {
-      ring.uncopied_until = packet.sent_at;
+      const bool is_tcp = packet.is_offloaded && frame.bytes.size() >= wire::kEthernetHeaderSize &&
+                          wire::find_transport_header(frame.bytes).protocol == wire::kProtocolTcp;
+      (is_tcp ? ring.uncopied_tcp_until : ring.uncopied_until) = packet.sent_at;
     }
     const bool is_large = packet.is_large();
     if (is_large) {
@@ -123,8 +126,8 @@ class DeliveryTracker {
   /// Passes the frames of a fenced path that certainly were not delivered, and that were sent after
   /// `resend_start`, to `on_loss`, oldest first. It frees all the path's packets. No delivered
   /// frame was sent after `last_delivery`. The path `may_hold_earlier_frames` of the previous
-  /// process.
-  void on_fence_report(const paths::LastFrame& last_frame, protocol::Time last_delivery,
+  /// process. Returns true if the fence may also have discarded recent TCP packets without a copy.
+  bool on_fence_report(const paths::LastFrame& last_frame, protocol::Time last_delivery,
                        protocol::Time resend_start, bool may_hold_earlier_frames,
                        const LossHandler& on_loss);
   /// Leaves the signals of the path's packets up to `time` to SizeLosses. They stay in the ring, in

@@ -114,6 +114,9 @@ struct SentRing : SentCounts {
   SentCounts freed_counts;
   /// The frames up to this time have no body, and may be undelivered.
   protocol::Time uncopied_until = protocol::kDistantPast;
+  /// The same for a classifier's TCP packets. They postpone no fence, because their guest sends
+  /// them again long before a slow path's timeout.
+  protocol::Time uncopied_tcp_until = protocol::kDistantPast;
   /// The receiver's count once it has every frame before `head`, if that is known. A frame's number
   /// is this plus its position in the ring.
   std::optional<uint32_t> base_count;
