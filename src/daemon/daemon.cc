@@ -396,6 +396,7 @@ void Daemon::become_live_if_allowed() {
   if (table_source_ == TableSource::kEarlierBoot) {
     provisional_tables_.mark_provisional(start_check_->get_check().get_witness_check());
   }
+  const bool is_short_restart = kept_sockets_.has_uplinks();
   host_.data_plane = std::make_unique<DataPlane>(
       get_dependencies(), host_.record,
       start_check_ ? start_check_->release_uplinks() : kept_sockets_.open_uplinks(config_.uplink));
@@ -407,8 +408,9 @@ void Daemon::become_live_if_allowed() {
   }
   host_.data_plane->get_ports().follow_assignment(assignment);
   host_.data_plane->apply_changes({.tables = &snapshot}, state.get_tables());
-  // A new classifier drops the frames for a port until that is bound.
-  if (adopted_ports_.has_new_classifier()) {
+  // Until the devices are bound, a new port's frames are dropped and those of a new VXLAN device
+  // are not counted. After a short restart, the queued frames are more urgent.
+  if (adopted_ports_.has_classifier() && !is_short_restart) {
     adopted_ports_.update_ports();
   }
   host_.data_plane->start_forwarding([&](Worker& worker) {

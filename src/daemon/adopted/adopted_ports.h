@@ -41,8 +41,6 @@ class AdoptedPorts {
   std::vector<std::string> reload_classifier();
 
   bool has_classifier() const { return classifier_ != nullptr; }
-  /// True if this process has installed it.
-  bool has_new_classifier() const { return classifier_ && classifier_->is_new; }
   /// Null without a classifier, and in a build without VXLAN.
   const bridge::SocketRedirect* get_redirect() const {
     return redirect_ ? &redirect_->sockets : nullptr;
