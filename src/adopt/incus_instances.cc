@@ -48,7 +48,7 @@ void add_incus_interfaces(const std::filesystem::path& directory, DomainInterfac
               text != settings.end() ? common::parse_mac(text->second) : std::nullopt) {
         interfaces[name] = {.domain_name = entry.path().filename(),
                             .mac = *mac,
-                            .tags = std::vector<uint32_t>(),
+                            .tags = DomainTags(),
                             .is_from_libvirt = false};
       }
     }

@@ -11,6 +11,7 @@
 
 #include "common/address.h"
 #include "common/system_error.h"
+#include "inventory/tag_names.h"
 
 namespace overlay::adopt {
 namespace {
@@ -19,12 +20,14 @@ namespace {
 constexpr const char* kTagsPath =
     "metadata/*[local-name()='tags' and namespace-uri()='urn:overlay']";
 
-std::optional<std::vector<uint32_t>> parse_tags(pugi::xml_node domain) {
-  std::vector<uint32_t> tags;
+std::optional<DomainTags> parse_tags(pugi::xml_node domain) {
+  DomainTags tags;
   for (const absl::string_view text :
        absl::StrSplit(domain.select_node(kTagsPath).node().child_value(), absl::ByAnyChar(", \t\n"),
                       absl::SkipEmpty())) {
-    if (!absl::SimpleAtoi(text, &tags.emplace_back())) {
+    if (std::string name(text); inventory::is_valid_tag_name(name)) {
+      tags.names.push_back(std::move(name));
+    } else if (!absl::SimpleAtoi(text, &tags.values.emplace_back())) {
       return std::nullopt;
     }
   }

@@ -15,13 +15,18 @@ namespace overlay::adopt {
 
 enum class MigrationRole : uint8_t { kNone, kSource, kDestination };
 
+struct DomainTags {
+  std::vector<uint32_t> values;
+  std::vector<std::string> names;
+};
+
 struct DomainInterface {
   std::string domain_name;
   /// 0 if the hypervisor's files lack it for the moment.
   uint64_t mac = 0;
   MigrationRole migration_role = MigrationRole::kNone;
   /// From the domain's metadata. Absent if they are invalid.
-  std::optional<std::vector<uint32_t>> tags;
+  std::optional<DomainTags> tags;
   bool is_from_libvirt = true;
 };
 

@@ -64,8 +64,9 @@ schema::ReportedPort make_port(uint32_t vni, const DiscoveredPort& discovered) {
     if (domain->migration_role == MigrationRole::kSource) {
       port.set_state(schema::PORT_STATE_LEAVING);
     }
-    for (const uint32_t tag : domain->tags.value_or(std::vector<uint32_t>())) {
-      port.add_tags(tag);
+    if (const std::optional<DomainTags>& tags = domain->tags) {
+      port.mutable_tags()->Assign(tags->values.begin(), tags->values.end());
+      port.mutable_tag_names()->Assign(tags->names.begin(), tags->names.end());
     }
   }
   return port;
@@ -128,9 +129,9 @@ void PortReporter::add_port(const VmKey& key, const DiscoveredPort& found, const
       incoming_vms_[domain->domain_name].push_back(key);
     }
     if (!domain->tags) {
-      problems_.push_back(
-          fmt::format("port {}: the tags in the metadata of domain '{}' are not 32-bit integers",
-                      link.name, domain->domain_name));
+      problems_.push_back(fmt::format(
+          "port {}: the tags in the metadata of domain '{}' are not 32-bit integers or names",
+          link.name, domain->domain_name));
       port.reset();
     }
   }

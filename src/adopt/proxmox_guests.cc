@@ -84,7 +84,7 @@ void ProxmoxGuests::add_interfaces(std::span<const Link> links, DomainInterfaces
         .domain_name = id,
         .mac = parse_interface_mac(settings["net" + match.str(2)]),
         .migration_role = is_leaving ? MigrationRole::kSource : MigrationRole::kNone,
-        .tags = std::vector<uint32_t>(),
+        .tags = DomainTags(),
         .is_from_libvirt = false};
   }
 }

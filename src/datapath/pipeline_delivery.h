@@ -67,6 +67,11 @@ inline void Pipeline::check_stalled_uplink() {
 
 [[gnu::always_inline]] inline void Pipeline::deliver(const Vm& source, const SourceTags& tags,
                                                      const Vm& destination, wire::Bytes frame) {
+  if (destination.port->rules.network != nullptr &&
+      (destination.is_moving || tags.may_have_relay) && tags.hold_queue == nullptr &&
+      moves.hold_unjudged_frame(source, destination, frame, tags.is_relayed)) [[unlikely]] {
+    return;
+  }
   if (destination.port->rules.network == nullptr ||
       ports.get_enforcer().admit_frame(source, tags.sender, destination, frame)) [[likely]] {
     if (wire::may_be_neighbor_message(frame)) [[unlikely]] {

@@ -280,16 +280,24 @@ class ChangePlanner {
     }
     TagNames names = inventory_.get_tag_names();
     names.apply_change(change_);
+    const auto resolve_tags = [&](schema::Vm& vm) {
+      if (const std::optional<std::string> name = resolve_reported_tags(names, vm)) {
+        reject_entry(
+            "vm", vm.name(),
+            fmt::format("the metadata of its libvirt domain needs the tag name '{}'", *name),
+            RequestError::kRefused);
+      }
+    };
     absl::flat_hash_set<std::string> planned_names(change_.removed_vms().begin(),
                                                    change_.removed_vms().end());
     for (schema::Vm& vm : *change_.mutable_vms()) {
       planned_names.insert(vm.name());
-      resolve_reported_tags(names, vm);
+      resolve_tags(vm);
     }
     for (const auto& [name, current] : inventory_.get_vms()) {
       if (!current.reported_tag_names().empty() && !planned_names.contains(name)) {
         schema::Vm vm = current;
-        resolve_reported_tags(names, vm);
+        resolve_tags(vm);
         write_vm(std::move(vm));
       }
     }

@@ -123,19 +123,16 @@ void plan_tag_names(const TagNames& current, const TagNames::List& listed, bool 
   }
 }
 
-void resolve_reported_tags(const TagNames& names, schema::Vm& vm) {
+std::optional<std::string> resolve_reported_tags(const TagNames& names, schema::Vm& vm) {
   int index = vm.tags_size() - vm.reported_tag_names_size();
   for (const std::string& name : vm.reported_tag_names()) {
     const std::optional<uint32_t> value = names.find_value(name);
     if (!value) {
-      reject_entry("vm", vm.name(),
-                   fmt::format("the metadata of its libvirt domain needs the tag name '{}'; add "
-                               "that name, or take it from the metadata",
-                               absl::CEscape(name.substr(0, 80))),
-                   RequestError::kRefused);
+      return name;
     }
     vm.set_tags(index++, *value);
   }
+  return std::nullopt;
 }
 
 }  // namespace overlay::inventory

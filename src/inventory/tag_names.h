@@ -49,8 +49,9 @@ class TagNames {
 void plan_tag_names(const TagNames& current, const TagNames::List& listed, bool is_replacement,
                     schema::InventoryChange& change);
 
-/// Gives the last tags of `vm` the values that its reported_tag_names have in `names`. Throws
-/// RequestError for a name without a value.
-void resolve_reported_tags(const TagNames& names, schema::Vm& vm);
+/// Gives the last tags of `vm` the values that its reported_tag_names have in `names`. Returns the
+/// first name without a value, if there is one.
+[[nodiscard]] std::optional<std::string> resolve_reported_tags(const TagNames& names,
+                                                               schema::Vm& vm);
 
 }  // namespace overlay::inventory

@@ -61,14 +61,18 @@ class MovedConnectionsTest : public ::testing::Test {
     ASSERT_EQ(server.received_frames.size(), count);
   }
 
+  Buffer make_reply(int flow_index, uint16_t fragment_field = 0) const {
+    return PacketBuilder(8)
+        .add_udp(kServerPort, kFirstClientPort + flow_index)
+        .add_ipv4({.source = kDestinationIpv4,
+                   .destination = kSourceIpv4,
+                   .fragment_field = fragment_field})
+        .add_ethernet(old_port.mac, server.mac)
+        .build();
+  }
+
   void send_reply(int flow_index, uint16_t fragment_field = 0) {
-    fleet.send_frame(server, PacketBuilder(8)
-                                 .add_udp(kServerPort, kFirstClientPort + flow_index)
-                                 .add_ipv4({.source = kDestinationIpv4,
-                                            .destination = kSourceIpv4,
-                                            .fragment_field = fragment_field})
-                                 .add_ethernet(old_port.mac, server.mac)
-                                 .build());
+    fleet.send_frame(server, make_reply(flow_index, fragment_field));
   }
 
   void arm_move() {
@@ -110,6 +114,22 @@ TEST_F(MovedConnectionsTest, LiveMoveDeniesNoReplyAlthoughTheOldHostIsSlow) {
   fleet.get_link(kOldHost, kNewHost).delays = {5ms, 5ms};
   migrate_guest();
   expect_open_flows(kFlowCount);
+}
+
+TEST_F(MovedConnectionsTest, RepliesFromAnUnmanagedHostAreJudgedOnceTheConnectionsHaveArrived) {
+  open_flows(3);
+  fleet.apply_tables(make_host_update(kServerHost, /*is_unmanaged=*/true, ++revision));
+  arm_move();
+  fleet.get_link(kOldHost, kNewHost).delays = {20ms, 20ms};
+  migrate_guest();
+  fleet.advance(1ms);
+  for (int index = 0; index <= 3; ++index) {
+    fleet.inject_datagram(
+        encapsulate_frame(kServerHost, kNewHost, kVxlan, kVni, make_reply(index)));
+  }
+  fleet.advance(500ms);
+  EXPECT_THAT(new_port.received_frames, ElementsAre(make_reply(0), make_reply(1), make_reply(2)));
+  EXPECT_EQ(fleet.get_counter(kNewHost, datapath::kDropPolicy), 1);
 }
 
 TEST_F(MovedConnectionsTest, RestartedNewHostGetsTheConnectionsAgain) {

@@ -11,7 +11,7 @@ import urllib.request
 import pytest
 
 from harness import LinuxGuest, TcpStream, poll_until, wait_until
-from scripted_cloud import create_reporting_hosts, wait_for_vm, write_domain
+from scripted_cloud import create_reporting_hosts, get_error, wait_for_vm, write_domain
 from test_moves import migrate_domain
 
 IPERF_PORT, HTTP_PORT, STREAM_PORT, IDLE_PORT, DENIED_PORT = 5201, 6000, 6001, 6002, 8080
@@ -276,7 +276,8 @@ def test_connections_follow_migrations_that_hosts_report(fleet):
         wait_for_vm(fleet, guest.mac)
     fleet.run_overlayctl("tag", "add", "db", 20)
     fleet.run_overlayctl("network", "set", "vni-100", "--default-tags=db", "--libvirt-tags=true")
-    write_domain(h1, web, tags="10")
+    write_domain(h1, web, tags="web")
+    wait_until(lambda: "'web' needs 'overlayctl tag add'" in get_error(h1), "status has the cause")
     fleet.run_overlayctl("tag", "add", "web", 10)
     wait_for_vm(fleet, web.mac, tags=["web"])
     for server in servers:
@@ -284,11 +285,11 @@ def test_connections_follow_migrations_that_hosts_report(fleet):
     add_rules(fleet)
     connections = [IdleConnection(web, server) for server in servers]
 
-    migrate_domain(web, h2, "10", "10")
+    migrate_domain(web, h2, "web", "web")
     assert all(connection.push_message() for connection in connections)
     fleet.run_overlayctl("wait", "--moves")
 
     # Nothing announces this migration, so the VM is removed and added. h2 leaves the network.
-    web.migrate_guest(h1, on_resumed=lambda: write_domain(h1, web, tags="10"))
+    web.migrate_guest(h1, on_resumed=lambda: write_domain(h1, web, tags="web"))
     wait_for_vm(fleet, web.mac, host="h1", tags=["web"])
     assert all(connection.push_message() for connection in connections)

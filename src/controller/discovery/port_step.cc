@@ -72,7 +72,12 @@ class PortPlanner {
 
   schema::Vm apply_port(schema::Vm vm, const schema::Network& network) const {
     vm = inventory::apply_reported_port(std::move(vm), network, port_);
-    inventory::resolve_reported_tags(inventory_.get_tag_names(), vm);
+    if (const auto name = inventory::resolve_reported_tags(inventory_.get_tag_names(), vm)) {
+      refuse_port(
+          fmt::format("the tags in its domain's metadata are not 32-bit integers or known "
+                      "names; '{:.80}' needs 'overlayctl tag add'",
+                      *name));
+    }
     return vm;
   }
 

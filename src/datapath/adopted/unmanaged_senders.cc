@@ -23,6 +23,11 @@ InboundStreamKey make_stream_key(VmKey vm, wire::Ipv4Address sender, const Valid
   return {vm, sender, is_relayed ? InboundWay::kRelay : get_direct_way(vm, frame.destination)};
 }
 
+/// A broadcast belongs to no connection, and is judged before it is held.
+bool is_judged_at_release(const Vm& vm, const ValidatedFrame& frame) {
+  return vm.port->rules.network != nullptr && !wire::is_multicast(frame.destination);
+}
+
 }  // namespace
 
 UnmanagedSenders::~UnmanagedSenders() {
@@ -85,26 +90,44 @@ void UnmanagedSenders::detect_flood(VmKey vm, const HoldQueue& queue) {
   }
 }
 
+bool UnmanagedSenders::hold_unless_open(const InboundStreamKey& key, const Vm& vm,
+                                        const ValidatedFrame& frame) {
+  if (!streams_.contains(key) &&
+      (key.way == InboundWay::kRelay ? !has_old_host(&vm)
+                                     : moves_.shared.direct_senders.contains(key))) {
+    open_stream(key);
+  }
+  const auto entry = streams_.find(key);
+  const bool is_open = entry != streams_.end() && entry->second.phase == Phase::kOpen;
+  if (!is_open) {
+    hold_frame(key, vm, frame);
+  }
+  return !is_open;
+}
+
+bool UnmanagedSenders::hold_unjudged_frame(wire::Ipv4Address sender, const Vm& destination,
+                                           wire::Bytes frame, bool is_relayed) {
+  const ValidatedFrame validated = ValidatedFrame::from_bytes(frame);
+  return !is_releasing_ && has_detour(&destination) &&
+         is_judged_at_release(destination, validated) &&
+         hold_unless_open(make_stream_key(destination.key, sender, validated, is_relayed),
+                          destination, validated);
+}
+
 bool UnmanagedSenders::take_frame(wire::Ipv4Address sender, const Vm& destination,
                                   wire::Bytes frame, bool is_relayed) {
-  if (!has_detour(&destination)) {
+  if (is_releasing_ || !has_detour(&destination)) {
     return false;
   }
   const ValidatedFrame validated = ValidatedFrame::from_bytes(frame);
   const InboundStreamKey key = make_stream_key(destination.key, sender, validated, is_relayed);
   const protocol::Time now = moves_.engine.now;
-  if (!streams_.contains(key) &&
-      (is_relayed ? !has_old_host(&destination) : moves_.shared.direct_senders.contains(key))) {
-    open_stream(key);
-  }
-  const auto entry = streams_.find(key);
-  if (entry == streams_.end() || entry->second.phase != Phase::kOpen) {
-    hold_frame(key, destination, validated);
+  if (hold_unless_open(key, destination, validated)) {
     return true;
   }
   // Since the stream has opened, only a pull can have brought a copy of a direct frame.
   const bool may_have_copy = is_relayed || has_old_host(&destination) ||
-                             now - protocol::kMoveTimeout < entry->second.deadline;
+                             now - protocol::kMoveTimeout < streams_.at(key).deadline;
   return may_have_copy && !admit_frame(key, validated, now);
 }
 
@@ -163,7 +186,12 @@ void UnmanagedSenders::release_frames(const InboundStreamKey& key, const Vm* vm,
   while (!stream.queue.empty()) {
     HeldFrame* held = pool.pop(stream.queue);
     const ValidatedFrame frame = ValidatedFrame::from_bytes(held->get_bytes());
-    if (admit_frame(key, frame, held->enqueued_at)) {
+    const bool is_admitted = admit_frame(key, frame, held->enqueued_at);
+    if (is_admitted && is_judged_at_release(*vm, frame)) {
+      is_releasing_ = true;
+      moves_.forwarder.deliver_released_frame(key.sender, key.vm, frame.bytes);
+      is_releasing_ = false;
+    } else if (is_admitted) {
       moves_.ports.deliver(*vm->port, moves_.ports.copy_frame(frame));
     }
     pool.free(held);

@@ -19,6 +19,10 @@ class UnmanagedSenders {
   /// Returns false if the caller is to deliver `frame`, which the unmanaged host `sender` has sent.
   bool take_frame(wire::Ipv4Address sender, const Vm& destination, wire::Bytes frame,
                   bool is_relayed);
+  /// Call before the rules judge `frame`, since its connection may still be on the old host.
+  /// Returns true if it is held, and then judged at its release.
+  bool hold_unjudged_frame(wire::Ipv4Address sender, const Vm& destination, wire::Bytes frame,
+                           bool is_relayed);
   /// What the old host of `vm` had at `time` is in the port's queue.
   void on_pulled(VmKey vm, protocol::Time time);
   void on_location_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply);
@@ -58,6 +62,8 @@ class UnmanagedSenders {
   /// Records a flood if two of the held unicast frames have also come through an earlier host. One
   /// such frame is no evidence: a guest may have sent it twice, while its host's entry changed.
   void detect_flood(VmKey vm, const HoldQueue& queue);
+  /// Returns false if the stream of `key` is open.
+  bool hold_unless_open(const InboundStreamKey& key, const Vm& vm, const ValidatedFrame& frame);
   void open_stream(const InboundStreamKey& key);
   void hold_frame(const InboundStreamKey& key, const Vm& vm, const ValidatedFrame& frame);
   void start_drain(const InboundStreamKey& key, const Vm& vm, Stream& stream);
@@ -69,6 +75,8 @@ class UnmanagedSenders {
   std::map<InboundStreamKey, Stream> streams_;
   /// Those of `streams_` that are not open.
   std::set<InboundStreamKey> waiting_keys_;
+  /// A released frame is passing through the pipeline again, for its verdict.
+  bool is_releasing_ = false;
 };
 
 }  // namespace overlay::datapath

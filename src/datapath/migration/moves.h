@@ -47,6 +47,12 @@ class Moves final : public VmListener, public MessageHandler {
     return is_on_unmanaged_host(source) &&
            unmanaged_senders_.take_frame(source.host, destination, frame, is_relayed);
   }
+  /// The same for a frame that the rules have yet to judge. Returns false if they are to do so now.
+  bool hold_unjudged_frame(const Vm& source, const Vm& destination, wire::Bytes frame,
+                           bool is_relayed) {
+    return is_on_unmanaged_host(source) &&
+           unmanaged_senders_.hold_unjudged_frame(source.host, destination, frame, is_relayed);
+  }
   /// `sender` takes `vm` to be elsewhere than this host does. Whichever knows less is told.
   /// `vm` may be null.
   void on_misdirected_frame(wire::Ipv4Address sender, const Vm* vm);
