@@ -84,10 +84,17 @@ DataPlane::DataPlane(const Dependencies& dependencies,
   const Config& config = dependencies.config;
   datapath::EngineConfig engine_config = make_engine_config(dependencies, record);
   shared_state_ = engine_config.shared_state;
-  policies_ = std::make_unique<PolicyStore>(
-      config.runtime_directory, config.uplink.address, shared_state_->connection_tables, [this] {
-        run_on_workers([](Worker& worker) { worker.get_engine().reload_connection_tables(); });
-      });
+  const auto reload_tables = [this] {
+    run_on_workers([](Worker& worker) { worker.get_engine().reload_connection_tables(); });
+  };
+  const auto deliver_probes = [this](datapath::VmKey vm, const auto& probes) {
+    if (is_forwarding_) {
+      run_on_worker(0, [&](Worker& worker) { worker.get_engine().deliver_probes(vm, probes); });
+    }
+  };
+  policies_ = std::make_unique<PolicyStore>(config.runtime_directory, config.uplink.address,
+                                            shared_state_->connection_tables,
+                                            PolicyStore::WorkerCalls{reload_tables, deliver_probes});
   datapath::move_snapshots(*record, engine_config.worker_count,
                            [&](uint32_t index) { return map_crash_log(config, index); });
   for (uint32_t index = 0; index < uplinks.size(); ++index) {

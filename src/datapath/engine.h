@@ -205,6 +205,8 @@ class Engine {
   RuleEnforcer& get_rule_enforcer();
   /// See ConnectionTables::set_table().
   void reload_connection_tables();
+  /// Gives a local guest the frames of policy::take_connection_probes().
+  void deliver_probes(VmKey vm, std::span<const OwnedFrame> probes);
 
   class Implementation;
   /// For the simulation, whose classifier reads the tables directly.

@@ -86,12 +86,4 @@ schema::TraceReport Engine::trace_frame(VmKey source, wire::Bytes frame) const {
   return report.is_allowed_by_policy() ? report : drop(kDropPolicy);
 }
 
-RuleEnforcer& Engine::get_rule_enforcer() { return implementation_->pipeline.ports.get_enforcer(); }
-
-void Engine::reload_connection_tables() {
-  for (const auto& [key, port] : implementation_->pipeline.ports.get_all()) {
-    get_rule_enforcer().reload_table(*port);
-  }
-}
-
 }  // namespace overlay::datapath

@@ -135,13 +135,32 @@ struct ConnectionEntry {
   uint64_t addresses;
 };
 
+/// See unknown_replies.h.
+struct ProbeRequest {
+  static constexpr uint32_t kMaxSize = 128;
+
+  /// A SlotState.
+  uint64_t state;
+  int32_t outer_tag;
+  /// The denied frame, up to the end of its fixed TCP header.
+  uint8_t headers[kMaxSize];
+};
+
+enum TrackingState : uint64_t {
+  kNotTracked,
+  /// Tracking has just begun, so the VM's busy connections have had no time to show themselves.
+  kLearning,
+  kTracked,
+};
+
 struct ConnectionTable {
   static constexpr uint32_t kBucketCount = 1 << 15;
   /// A bucket is one cache line.
   static constexpr uint32_t kBucketSize = 4;
   static constexpr uint32_t kEntryCount = kBucketCount * kBucketSize;
   /// A key can be in this many buckets. It is in none after an entry that was never used.
-  static constexpr uint32_t kProbeCount = 8;
+  static constexpr uint32_t kChoiceCount = 8;
+  static constexpr uint32_t kProbeRequestCount = 512;
 
   alignas(64) std::array<ConnectionEntry, kEntryCount> entries;
   /// The packets that would have opened a connection if the table had had room.
@@ -150,6 +169,10 @@ struct ConnectionTable {
   uint64_t owner_mac;
   uint64_t owner_id;
   uint32_t owner_vni;
+  /// A TrackingState.
+  uint64_t tracking_state;
+  uint64_t has_probe_requests;
+  std::array<ProbeRequest, kProbeRequestCount> probe_requests;
 };
 
 /// It is exact for IPv4. An IPv6 key has a hash of the two addresses, whose collisions give a
@@ -193,7 +216,7 @@ OVERLAY_POLICY_STEP ConnectionEntry& get_entry(ConnectionTable& table, uint64_t 
 }
 
 inline constexpr uint32_t kSearchLength =
-    ConnectionTable::kProbeCount * ConnectionTable::kBucketSize;
+    ConnectionTable::kChoiceCount * ConnectionTable::kBucketSize;
 
 OVERLAY_POLICY_STEP constexpr uint64_t make_word(uint64_t key_fields, Phase phase, Ticks time) {
   return key_fields << ConnectionEntry::kKeyShift |

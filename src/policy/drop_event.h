@@ -20,10 +20,10 @@ struct DropEvent {
 inline void take_drop_events(DropSamples& samples, uint32_t vni, const Policy& policy,
                              std::vector<DropEvent>& events) {
   for (DropSamples::Slot& slot : samples.slots) {
-    if (load_word(slot.state) == DropSamples::kReady) {
+    if (load_word(slot.state) == kSlotReady) {
       events.push_back(
           {vni, policy.get_rule_ids()[slot.sample.rule_index], policy.is_audited(), slot.sample});
-      store_word(slot.state, DropSamples::kEmpty);
+      store_word(slot.state, kSlotEmpty);
     }
   }
 }

@@ -20,7 +20,6 @@ struct DropSample {
 
 struct DropSamples {
   static constexpr uint32_t kSlotCount = 16;
-  enum SlotState : uint64_t { kEmpty, kBeingWritten, kReady };
 
   struct Slot {
     uint64_t state;
@@ -37,8 +36,8 @@ OVERLAY_POLICY_STEP bool record_drop(DropSamples& samples, const Reader& reader,
   const uint64_t hash =
       wire::mix_bits(wire::mix_bits(source_mac + packet.service) ^ destination_mac);
   DropSamples::Slot& slot = samples.slots[mask_index(hash >> 32, DropSamples::kSlotCount - 1)];
-  if (load_word(slot.state) != DropSamples::kEmpty ||
-      !replace_word(slot.state, DropSamples::kEmpty, DropSamples::kBeingWritten)) {
+  if (load_word(slot.state) != kSlotEmpty ||
+      !replace_word(slot.state, kSlotEmpty, kSlotBeingWritten)) {
     return false;
   }
   DropSample& sample = slot.sample;
@@ -52,7 +51,7 @@ OVERLAY_POLICY_STEP bool record_drop(DropSamples& samples, const Reader& reader,
   }
   sample.packet = packet;
   sample.rule_index = rule_index;
-  return replace_word(slot.state, DropSamples::kBeingWritten, DropSamples::kReady);
+  return replace_word(slot.state, kSlotBeingWritten, kSlotReady);
 }
 
 }  // namespace overlay::policy

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "policy/judge.h"
+#include "policy/unknown_replies.h"
 
 namespace overlay::policy {
 
@@ -76,6 +77,9 @@ inline Verdict FrameSteps::judge_frame(const EndpointRules& peer, wire::Bytes fr
     wire::Bytes frame;
     const Packet& packet;
 
+    bool handle_unknown_reply() const {
+      return table != nullptr && policy::handle_unknown_reply(*table, FrameReader{frame}, packet, -1);
+    }
     Packet parse_quoted_packet() const { return policy::parse_quoted_packet(frame, packet); }
   } steps = {*this, frame, packet};
   return judge_received_packet(steps, rules.get_header(), peer, vm, packet);

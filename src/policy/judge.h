@@ -5,6 +5,7 @@
 //   Verdict match_rules(const EndpointRules& source, const EndpointRules& destination, Service)
 //   bool may_open_connection(Service)                 for the local VM
 //   Phase update_connection(ConnectionKey, Transitions)
+//   bool handle_unknown_reply()                       see unknown_replies.h
 //   const Packet& parse_quoted_packet()               for an ICMP error
 //
 // The classifier makes them functions of their own, which the verifier then checks only once.
@@ -93,8 +94,10 @@ OVERLAY_POLICY_STEP Verdict judge_by_connection(Steps& steps, const RulesHeader&
     }
   } else if (may_be_reply(packet)) {
     const Verdict opening = steps.match_rules(vm, peer, get_reverse_service(packet));
-    if (opening.is_allowed &&
-        is_opened_by_vm(steps.update_connection(key, select_received_transitions(packet)))) {
+    const Phase phase = opening.is_allowed
+                            ? steps.update_connection(key, select_received_transitions(packet))
+                            : Phase::kAcceptedFlow;
+    if (is_opened_by_vm(phase) || (phase == Phase::kAbsent && steps.handle_unknown_reply())) {
       return {opening.rule_index, Reason::kReply, true};
     }
   } else if (packet.kind == PacketKind::kIcmpError) {

@@ -15,6 +15,7 @@ namespace overlay::policy {
 
 inline constexpr uint8_t kProtocolSctp = 132;
 
+inline constexpr uint32_t kTcpHeaderSize = 20;
 inline constexpr uint8_t kTcpFin = 0x01;
 inline constexpr uint8_t kTcpSyn = 0x02;
 inline constexpr uint8_t kTcpReset = 0x04;
@@ -245,7 +246,6 @@ OVERLAY_POLICY_STEP bool parse_ipv6_headers(const Reader& reader, Packet& packet
 /// describe. An ICMP error need only quote 8 bytes of the transport header.
 template <typename Reader>
 OVERLAY_POLICY_STEP void parse_ip_packet(const Reader& reader, bool is_quoted, Packet& packet) {
-  constexpr uint32_t kTcpHeaderSize = 20;
   constexpr uint32_t kTcpFlagsOffset = 13;
   const bool is_ipv6 = packet.ether_type == wire::kEtherTypeIpv6;
   packet.service = make_service(kUnknownProtocolClass);

@@ -56,4 +56,7 @@ OVERLAY_POLICY_STEP bool replace_word(uint64_t& word, uint64_t expected, uint64_
   return __sync_val_compare_and_swap(&word, expected, value) == expected;
 }
 
+/// Of a slot that many write and one reads. It keeps its first value until that is read.
+enum SlotState : uint64_t { kSlotEmpty, kSlotBeingWritten, kSlotReady };
+
 }  // namespace overlay::policy

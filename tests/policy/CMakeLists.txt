@@ -8,3 +8,6 @@ overlay_add_test(rule_paths_test
   SOURCES enforcers.cc property_test.cc stateful_test.cc
   LIBRARIES overlay_bridge overlay_test_fleet overlay_test_flows)
 set_tests_properties(rule_paths_test PROPERTIES LABELS system)
+
+include(../harness/fleet_tests.cmake)
+add_fleet_tests(rules test_connections.py)

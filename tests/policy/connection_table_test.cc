@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "policy/connection_probes.h"
 #include "policy/connection_transfer.h"
 #include "policy/frame_judge.h"
 #include "policy/policy.h"
@@ -122,6 +123,31 @@ TEST_F(Connections, AResetThatTheVmIgnoresEndsNothing) {
   send_packet(tcp.with_flags(kTcpAck));
   now += 1h;
   EXPECT_TRUE(receive_packet(tcp.reverse()));
+}
+
+TEST_F(Connections, WhileItLearnsOnlyRepliesThatAGuestCanIgnorePass) {
+  table->tracking_state = kLearning;
+  EXPECT_TRUE(receive_packet(tcp.reverse()));
+  EXPECT_FALSE(receive_packet(tcp.reverse().with_flags(kTcpSyn)));
+  EXPECT_FALSE(receive_packet(udp.reverse()));
+  table->tracking_state = kTracked;
+  EXPECT_FALSE(receive_packet(tcp.reverse()));
+}
+
+TEST_F(Connections, AnUnknownSegmentCausesOneProbeWithoutItsPayload) {
+  const Flow resumed = make_flow(1);
+  for (const Flow& flow : {tcp, tcp, udp, resumed}) {
+    EXPECT_FALSE(receive_packet(flow.reverse()));
+  }
+  EXPECT_FALSE(receive_packet(make_flow(2).reverse().with_flags(kTcpReset | kTcpAck)));
+  send_packet(resumed.with_flags(kTcpAck));
+  const auto probes = take_connection_probes(*table, now.count());
+  ASSERT_EQ(probes.size(), 1);
+  EXPECT_EQ(probes[0].size(), wire::kEthernetHeaderSize + wire::kIpv4HeaderSize + kTcpHeaderSize);
+  const Packet probe = parse_frame(probes[0]);
+  EXPECT_EQ(probe.destination_port, tcp.source_port);
+  EXPECT_EQ(probe.tcp_flags, kTcpAck);
+  EXPECT_TRUE(take_connection_probes(*table, now.count()).empty());
 }
 
 TEST_F(Connections, AFullTableRefusesAndCountsOnlyNewConnections) {

@@ -17,10 +17,8 @@ namespace overlay::bridge {
 /// It is a policy::ConnectionTable, or has published networks in its first policy::kBlockSize
 /// bytes. The verifier cannot know that no value lies behind those.
 struct PolicyBlock {
-  alignas(64) uint8_t bytes[policy::kBlockSize + 4096];
+  alignas(64) uint8_t bytes[(sizeof(policy::ConnectionTable) + 4095) / 4096 * 4096];
 };
-
-static_assert(sizeof(policy::ConnectionTable) <= sizeof(PolicyBlock));
 
 /// A chunk is an array of blocks. overlayd creates them on demand, so a host without rules has
 /// none.

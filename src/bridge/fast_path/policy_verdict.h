@@ -8,6 +8,7 @@
 #include "bridge/fast_path/policy_maps.h"
 #include "bridge/fast_path/receive_maps.h"
 #include "policy/judge.h"
+#include "policy/unknown_replies.h"
 
 namespace overlay::bridge::bpf {
 
@@ -72,6 +73,10 @@ struct SkbReader {
   }
 };
 
+inline int32_t get_outer_tag(const __sk_buff* skb) {
+  return skb->vlan_present != 0 ? skb->vlan_tci & 0xffff : -1;
+}
+
 inline PolicyBlock* find_block(uint32_t id) {
   const uint32_t chunk_index = id / kMaxChunkSize;
   auto* chunk = call_helper<BPF_FUNC_map_lookup_elem, ChunkMap*>(&chunk_map, &chunk_index);
@@ -127,9 +132,9 @@ using overlay::bridge::bpf::RuleScratch;
 }
 
 [[gnu::noinline]] int overlay_parse_link(__sk_buff* skb, overlay::policy::Packet* packet) {
-  const int32_t outer_tag = skb->vlan_present != 0 ? skb->vlan_tci & 0xffff : -1;
+  using namespace overlay::bridge::bpf;
   return packet != nullptr &&
-         parse_link_headers(overlay::bridge::bpf::SkbReader{skb}, outer_tag, *packet);
+         parse_link_headers(SkbReader{skb}, get_outer_tag(skb), *packet);
 }
 
 [[gnu::noinline]] int overlay_parse_ip(__sk_buff* skb, overlay::policy::Packet* packet,
@@ -197,6 +202,14 @@ using overlay::bridge::bpf::RuleScratch;
   };
   return static_cast<int>(update_connection(*reinterpret_cast<ConnectionTable*>(block), work->key,
                                             transitions, now, insert));
+}
+
+[[gnu::noinline]] int overlay_handle_unknown(__sk_buff* skb, const RuleScratch* work) {
+  using namespace overlay::bridge::bpf;
+  PolicyBlock* block = work != nullptr ? find_block(work->table_block) : nullptr;
+  return block != nullptr &&
+         handle_unknown_reply(*reinterpret_cast<overlay::policy::ConnectionTable*>(block),
+                              SkbReader{skb}, work->packet, get_outer_tag(skb));
 }
 
 /// Fills the fields of `work` that follow from the directory's `entry` and from `work->vm_mac`.
@@ -285,6 +298,7 @@ struct SkbSteps {
       overlay_parse_ip(skb, &work.packet, /*is_quoted=*/0);
     }
   }
+  bool handle_unknown_reply() const { return overlay_handle_unknown(skb, &work) != 0; }
   const policy::Packet& parse_quoted_packet() const {
     locate_quoted_packet(work.packet, work.quoted_packet);
     overlay_parse_ip(skb, &work.quoted_packet, /*is_quoted=*/1);

@@ -7,6 +7,7 @@
 #include "daemon/event_loop.h"
 #include "daemon/local_vms.h"
 #include "io/mapping.h"
+#include "policy/connection_probes.h"
 #include "policy/connection_transfer.h"
 
 namespace overlay::daemon {
@@ -17,6 +18,8 @@ using policy::ConnectionTable;
 
 /// The frames that are late for a moved VM are judged for this long.
 constexpr protocol::Duration kRetentionTime = std::chrono::seconds(10);
+/// policy::kLearning ends at the first periodic call after this time.
+constexpr protocol::Duration kLearningTime = std::chrono::seconds(1);
 /// A sweep takes about 0.1 ms.
 constexpr size_t kSweptTableCount = 4;
 
@@ -46,11 +49,11 @@ PolicyStore::Classifier::Classifier(int program)
     : map_id(bridge::find_receive_map_id(program)), blocks(program) {}
 
 PolicyStore::PolicyStore(const std::filesystem::path& runtime_directory, wire::Ipv4Address address,
-                         datapath::ConnectionTables& registry, std::function<void()> reload_tables)
+                         datapath::ConnectionTables& registry, WorkerCalls workers)
     : directory_(runtime_directory / "connections-v1"),
       address_(address),
       registry_(registry),
-      reload_tables_(std::move(reload_tables)),
+      workers_(std::move(workers)),
       cleanup_time_(get_monotonic_time() + kRetentionTime) {}
 
 void PolicyStore::follow_tables(const schema::TableUpdate& update, const TableSet& tables) {
@@ -198,10 +201,11 @@ void PolicyStore::update_networks(const std::set<uint32_t>& vnis) {
     vm->table = std::move(table);
   }
   for (const uint32_t vni : vnis) {
+    update_tracking_states(vni);
     record_failure([&] { publish_network(vni); });
   }
   if (!replaced_tables.empty()) {
-    reload_tables_();
+    workers_.reload_tables();
   }
   // The first copy lacks what the workers have added until they changed tables.
   for (auto& [table, vm] : replaced_tables) {
@@ -223,6 +227,40 @@ PolicyStore::Table PolicyStore::open_table(
     block = classifier_->blocks.allocate_block(owner);
   }
   return block != 0 ? Table{classifier_->blocks.get_table(block), block} : vm.table;
+}
+
+void PolicyStore::update_tracking_states(uint32_t vni) {
+  const auto network = networks_.find(vni);
+  if (network == networks_.end() || !network->second.policy.needs_connection_table()) {
+    return;
+  }
+  for (auto& [mac, vm] : network->second.vms) {
+    uint64_t& state = vm.table.memory->tracking_state;
+    if (!network->second.policy.is_stateful()) {
+      policy::store_word(state, policy::kNotTracked);
+    } else if (policy::replace_word(state, policy::kNotTracked, policy::kLearning)) {
+      vm.table.learning_end_time = get_monotonic_time() + kLearningTime;
+    }
+  }
+}
+
+void PolicyStore::resolve_unknown_replies() {
+  for (auto& [vni, network] : networks_) {
+    if (!network.policy.is_stateful()) {
+      continue;
+    }
+    for (auto& [mac, vm] : network.vms) {
+      ConnectionTable& table = *vm.table.memory;
+      if (get_monotonic_time() >= vm.table.learning_end_time) {
+        policy::replace_word(table.tracking_state, policy::kLearning, policy::kTracked);
+      }
+      // In an audit, the guest has had the segments themselves.
+      if (const auto probes = take_connection_probes(table, get_time_ns());
+          !probes.empty() && !network.policy.is_audited()) {
+        workers_.deliver_probes({vni, mac}, probes);
+      }
+    }
+  }
 }
 
 void PolicyStore::publish_network(uint32_t vni) {
@@ -267,6 +305,7 @@ void PolicyStore::run_periodic_work() {
     cleanup_time_ = now >= cleanup_time_ ? protocol::kNever : cleanup_time_;
     record_failure([&] { remove_unused_storage(); });
   }
+  resolve_unknown_replies();
   sweep_tables();
 }
 

@@ -24,9 +24,15 @@ struct ConnectionUsage {
 
 class PolicyStore {
  public:
-  /// `reload_tables` calls Engine::reload_connection_tables() on every worker.
+  struct WorkerCalls {
+    /// Engine::reload_connection_tables() on every worker.
+    std::function<void()> reload_tables;
+    /// Engine::deliver_probes() on one.
+    std::function<void(datapath::VmKey, const std::vector<std::vector<uint8_t>>&)> deliver_probes;
+  };
+
   PolicyStore(const std::filesystem::path& runtime_directory, wire::Ipv4Address address,
-              datapath::ConnectionTables& registry, std::function<void()> reload_tables);
+              datapath::ConnectionTables& registry, WorkerCalls workers);
 
   /// Call before the workers apply `update`, which `tables` includes.
   void follow_tables(const schema::TableUpdate& update, const TableSet& tables);
@@ -51,6 +57,7 @@ class PolicyStore {
     bridge::BlockId block = 0;
     std::filesystem::path path = {};
     uint32_t connection_count = 0;
+    protocol::Time learning_end_time = protocol::kDistantPast;
   };
   struct LocalVm {
     uint64_t id = 0;
@@ -81,7 +88,11 @@ class PolicyStore {
   /// Returns the table that `vm` should have, which may be its present one.
   Table open_table(const bridge::PolicyBlocks::Owner& owner, const LocalVm& vm,
                    const std::map<bridge::BlockId, bridge::PolicyBlocks::Owner>& block_owners);
+  /// Call before the network's rules take effect.
+  void update_tracking_states(uint32_t vni);
   void publish_network(uint32_t vni);
+  /// See policy/unknown_replies.h.
+  void resolve_unknown_replies();
   void retire_table(Table table);
   /// Frees the blocks and the files that no table has.
   void remove_unused_storage();
@@ -92,7 +103,7 @@ class PolicyStore {
   std::filesystem::path directory_;
   wire::Ipv4Address address_;
   datapath::ConnectionTables& registry_;
-  std::function<void()> reload_tables_;
+  WorkerCalls workers_;
   std::map<uint32_t, Network> networks_;
   /// The tables of the VMs that have left, oldest first, each with the end of its retention.
   std::deque<std::pair<protocol::Time, Table>> retired_tables_;

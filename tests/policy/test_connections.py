@@ -1,0 +1,234 @@
+"""Stateful networks between Linux guests, on adopted and on `tap` ports."""
+
+import contextlib
+import signal
+import socket
+import struct
+
+import pytest
+from harness import LinuxGuest, wait_until
+from harness.guest import parse_mac
+from harness.namespace import Namespace
+
+TCP_PORT, UDP_PORT = 5432, 5353
+TIMEOUT_S = 30
+NETWORK_KEYS = f"""default = "deny"
+stateful = true
+[[network.rules]]
+name = "tcp"
+source_tag = 10
+destination_tag = 20
+protocol = "tcp"
+ports = [{TCP_PORT}]
+action = "allow"
+[[network.rules]]
+source_tag = 10
+destination_tag = 20
+protocol = "udp"
+ports = [{UDP_PORT}]
+action = "allow"
+"""
+
+
+def open_socket(guest, address, kind):
+    with guest.enter_namespace():
+        handle = socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET, kind)
+    handle.settimeout(TIMEOUT_S)
+    return handle
+
+
+class Connection:
+    """A TCP connection on which the client never sends first."""
+
+    def __init__(self, client, server, address):
+        with open_socket(server, address, socket.SOCK_STREAM) as listener:
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            listener.bind((address, TCP_PORT))
+            listener.listen()
+            self.client = open_socket(client, address, socket.SOCK_STREAM)
+            self.client.connect((address, TCP_PORT))
+            self.server = listener.accept()[0]
+
+    def push_message(self):
+        self.server.sendall(b"message")
+        assert self.client.recv(100) == b"message"
+
+    def get_retransmission_count(self):
+        """Returns tcpi_total_retrans of the server."""
+        info = self.server.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 104)
+        return struct.unpack_from("I", info, 100)[0]
+
+
+def get_counter(host, name):
+    return host.get_status()["counters"].get(name, 0)
+
+
+def get_table_errors(*hosts):
+    return [line for host in hosts for line in host.get_log_path("overlayd").open() if "cannot store" in line]
+
+
+def create_guests(fleet):
+    """Returns a client, a server on another host and a server on the client's bridge."""
+    first, second = fleet.create_hosts(2)
+    client, remote, local = LinuxGuest(first), LinuxGuest(second), LinuxGuest(first)
+    tags = {client: "tags = [10]\n", remote: "tags = [20]\n", local: "tags = [20]\n"}
+    fleet.apply_inventory(NETWORK_KEYS, tags)
+    return client, remote, local
+
+
+def open_connections(client, *servers):
+    return [
+        Connection(client, server, address)
+        for server in servers
+        for address in (server.ipv4, server.ipv6)
+    ]
+
+
+def forge_segment(server, client, destination_port):
+    """Sends an ACK with a payload from the server's port."""
+    header = struct.pack("!HHIIBBHHH", TCP_PORT, destination_port, 1, 1, 0x50, 0x10, 1000, 0, 0)
+    with server.enter_namespace(), socket.socket(type=socket.SOCK_RAW, proto=6) as handle:
+        handle.sendto(header + b"forged", (client.ipv4, 0))
+
+
+def wait_for_enforcement(server, client):
+    """Waits until the client's host has stopped learning, and so denies a forged segment."""
+    drop_count = get_counter(client.host, "drop_policy")
+
+    def is_denied():
+        forge_segment(server, client, 9)
+        return get_counter(client.host, "drop_policy") > drop_count
+
+    wait_until(is_denied, f"{client.host.name} denies an unknown reply")
+
+
+def read_segments(handle, destination_port):
+    segments = []
+    with contextlib.suppress(BlockingIOError):
+        while packet := handle.recv(2000, socket.MSG_DONTWAIT):
+            if struct.unpack_from("!H", packet, 22) == (destination_port,):
+                segments.append(packet)
+    return segments
+
+
+def check_restarts(host, connections):
+    """No segment may be denied, since a probe would hide that from the application."""
+    for restart in (lambda: (host.stop_daemon(signal.SIGKILL), host.start_daemon()), host.hand_over):
+        restart()
+        drop_count = get_counter(host, "drop_policy")
+        for connection in connections:
+            connection.push_message()
+        assert get_counter(host, "drop_policy") == drop_count
+    assert get_table_errors(host) == []
+
+
+def test_idle_connections_resume_after_a_take_over_and_outlast_restarts(fleet):
+    client, remote, local = create_guests(fleet)
+    connections = open_connections(client, remote, local)
+    fleet.adopt_hosts()
+    wait_for_enforcement(remote, client)
+    for connection in connections:
+        connection.server.sendall(b"first")
+    for connection in connections:
+        assert connection.client.recv(100) == b"first"
+        assert connection.get_retransmission_count() > 0
+    check_restarts(client.host, connections)
+
+    with client.enter_namespace():
+        capture = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_TCP)
+    segments = []
+    for port, server in enumerate((remote, local), 1000):
+        forge_segment(server, client, port)
+        wait_until(lambda: segments.extend(read_segments(capture, port)) or segments, "a probe")
+        assert [len(segment) for segment in segments] == [40]
+        segments.clear()
+
+    fleet.run_overlayctl("rule", "remove", "vni-100", "tcp", "--wait")
+    drop_count = get_counter(client.host, "drop_policy")
+    for connection in connections:
+        connection.server.sendall(b"late")
+    wait_until(
+        lambda: min(connection.get_retransmission_count() for connection in connections) > 0
+        and get_counter(client.host, "drop_policy") >= drop_count + 2 * len(connections),
+        "the servers' segments are denied twice",
+    )
+    for connection in connections:
+        connection.client.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            connection.client.recv(100)
+
+
+def test_fragments_errors_and_denied_floods_stay_in_the_kernel(fleet):
+    client, remote, local = create_guests(fleet)
+    fleet.adopt_hosts()
+    for server in (remote, local):
+        for address in (server.ipv4, server.ipv6):
+            requester = open_socket(client, address, socket.SOCK_DGRAM)
+            requester.connect((address, UDP_PORT))
+            with open_socket(server, address, socket.SOCK_DGRAM) as responder:
+                responder.bind((address, UDP_PORT))
+                for size in (10, 5000):
+                    requester.send(b"a" * size)
+                    request, origin = responder.recvfrom(9000)
+                    responder.sendto(request, origin)
+                    assert requester.recv(9000) == b"a" * size
+            requester.send(b"a")
+            with pytest.raises(ConnectionRefusedError):
+                requester.recv(100)
+
+    # A reachable neighbor keeps ARP out of the counts.
+    for guest, other in ((client, remote), (remote, client)):
+        guest.run_shell(f"ip neighbor replace {other.ipv4} lladdr {other.mac} dev eth0")
+    for guest in (client, remote, local):
+        guest.run_shell("sysctl -qw net.ipv6.conf.eth0.disable_ipv6=1")
+    responder = open_socket(remote, remote.ipv4, socket.SOCK_DGRAM)
+    responder.bind((remote.ipv4, UDP_PORT))
+    requester = open_socket(client, remote.ipv4, socket.SOCK_DGRAM)
+
+    def count_slow_frames(round_count):
+        before = remote.host.get_status()["counters"]
+        for _ in range(round_count):
+            for port in (*range(1, 21), UDP_PORT):
+                requester.sendto(b"a", (remote.ipv4, port))
+            assert responder.recv(100) == b"a"
+        get_change = lambda name: get_counter(remote.host, name) - before.get(name, 0)
+        wait_until(lambda: get_change("drop_policy") == 20 * round_count, "all are counted")
+        return round_count - get_change("kernel_delivered")
+
+    wait_until(lambda: count_slow_frames(1) <= 0, "the flow is on the fast path")
+    assert count_slow_frames(200) <= 0
+
+
+def test_connections_of_tap_ports_outlast_restarts(fleet):
+    hosts = fleet.create_hosts(2)
+    macs = ["52:54:00:00:00:01", "52:54:00:00:00:02"]
+    inventory = f'[[network]]\nname = "shop"\nvni = 100\n{NETWORK_KEYS}'
+    for host, mac, tag in zip(hosts, macs, (10, 20)):
+        inventory += (
+            f'[[host]]\nname = "{host.name}"\naddress = "{host.address}"\n'
+            f'[[vm]]\nname = "vm{tag}"\nnetwork = "shop"\nhost = "{host.name}"\nmac = "{mac}"\n'
+            f'port = "tap"\ninterface = "tap{tag}"\ntags = [{tag}]\n'
+        )
+    fleet.inventory_path.write_text(inventory)
+    fleet.run_overlayctl("apply", fleet.inventory_path)
+    guests = []
+    for host, mac, tag in zip(hosts, macs, (10, 20)):
+        host.config_path.write_text(host.config_path.read_text().replace("vxlan_receive_port", "#"))
+        host.start_daemon()
+        guest = Namespace(fleet, f"vm{tag}")
+        guest.host, guest.ipv4, guest.ipv6 = host, f"10.0.0.{tag}", f"fd00::{tag}"
+        host.run_shell(f"ip link set tap{tag} netns {guest.name}")
+        guest.run_shell(
+            f"ip link set tap{tag} address {mac} up; ip address add {guest.ipv4}/24 dev tap{tag}; "
+            f"ip address add {guest.ipv6}/64 dev tap{tag} nodad"
+        )
+        guests.append(guest)
+    client, server = guests
+    connections = open_connections(client, server)
+    wait_for_enforcement(server, client)
+    check_restarts(client.host, connections)
+
+    directory = client.host.runtime_directory / "connections-v1"
+    assert [path.name.split("-")[:2] for path in directory.iterdir()] == [
+        ["100", parse_mac(macs[0]).hex()]
+    ]
