@@ -92,9 +92,9 @@ DataPlane::DataPlane(const Dependencies& dependencies,
       run_on_worker(0, [&](Worker& worker) { worker.get_engine().deliver_probes(vm, probes); });
     }
   };
-  policies_ = std::make_unique<PolicyStore>(config.runtime_directory, config.uplink.address,
-                                            shared_state_->connection_tables,
-                                            PolicyStore::WorkerCalls{reload_tables, deliver_probes});
+  policies_ = std::make_unique<PolicyStore>(
+      config.runtime_directory, config.uplink.address, shared_state_->connection_tables,
+      PolicyStore::WorkerCalls{reload_tables, deliver_probes});
   datapath::move_snapshots(*record, engine_config.worker_count,
                            [&](uint32_t index) { return map_crash_log(config, index); });
   for (uint32_t index = 0; index < uplinks.size(); ++index) {

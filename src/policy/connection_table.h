@@ -277,6 +277,7 @@ OVERLAY_POLICY_STEP constexpr uint32_t score_replacement(uint64_t word, uint32_t
 OVERLAY_POLICY_STEP ConnectionEntry* search_entry(ConnectionTable& table, const ConnectionKey& key,
                                                   uint64_t& word) {
   const uint64_t hash = hash_key(key);
+  OVERLAY_POLICY_UNROLL_FOR_BPF
   for (uint64_t step = 0; step < kSearchLength; ++step) {
     ConnectionEntry& entry = get_entry(table, hash, step);
     word = load_word(entry.word);
@@ -321,11 +322,15 @@ OVERLAY_POLICY_STEP InsertResult insert_entry(ConnectionTable& table, const Conn
   const uint64_t hash = hash_key(key);
   const uint32_t priority = get_priority(phase, get_age(time, now));
   uint64_t best = 0;
-  for (uint64_t step = 0; step < kSearchLength && best / kSearchLength < kFreeEntryScore; ++step) {
+  OVERLAY_POLICY_UNROLL_FOR_BPF
+  for (uint64_t step = 0; step < kSearchLength; ++step) {
     const uint64_t word = load_word(get_entry(table, hash, step).word);
     const uint64_t candidate = uint64_t{score(word, priority, now)} * kSearchLength + step;
     // The maximum, without a branch for the verifier to follow.
     best += (candidate - best) & -((best - candidate) >> 63);
+    if (best / kSearchLength >= kFreeEntryScore) {
+      break;
+    }
   }
   ConnectionEntry& entry = get_entry(table, hash, best % kSearchLength);
   const uint64_t word = load_word(entry.word);
@@ -357,8 +362,11 @@ OVERLAY_POLICY_STEP Phase update_connection(ConnectionTable& table, const Connec
     return Phase::kAbsent;
   }
   InsertResult result = InsertResult::kContended;
-  for (int count = 0; count < kMaxAttemptCount && result == InsertResult::kContended; ++count) {
-    result = insert(first_phase);
+  OVERLAY_POLICY_UNROLL_FOR_BPF
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    if (result == InsertResult::kContended) {
+      result = insert(first_phase);
+    }
   }
   if (result != InsertResult::kInserted && is_opened_by_vm(first_phase)) {
     __sync_fetch_and_add(&table.refused_count, 1);

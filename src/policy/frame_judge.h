@@ -78,7 +78,8 @@ inline Verdict FrameSteps::judge_frame(const EndpointRules& peer, wire::Bytes fr
     const Packet& packet;
 
     bool handle_unknown_reply() const {
-      return table != nullptr && policy::handle_unknown_reply(*table, FrameReader{frame}, packet, -1);
+      return table != nullptr &&
+             policy::handle_unknown_reply(*table, FrameReader{frame}, packet, -1);
     }
     Packet parse_quoted_packet() const { return policy::parse_quoted_packet(frame, packet); }
   } steps = {*this, frame, packet};

@@ -234,12 +234,16 @@ OVERLAY_POLICY_STEP bool parse_ipv6_headers(const Reader& reader, Packet& packet
   const uint32_t offset = packet.ip_offset + wire::kIpv6HeaderSize;
   const uint32_t size = wire::load_big_endian<uint16_t>(header + 4);
   payload = {.offset = offset, .end_offset = size != 0 ? offset + size : UINT32_MAX};
-  for (int count = 0; is_extension_header(packet.protocol); ++count) {
-    if (count == kMaxExtensionHeaderCount || !reader.skip_header(packet, payload)) {
+  OVERLAY_POLICY_UNROLL_FOR_BPF
+  for (int count = 0; count < kMaxExtensionHeaderCount; ++count) {
+    if (!is_extension_header(packet.protocol)) [[likely]] {
+      return true;
+    }
+    if (!reader.skip_header(packet, payload)) {
       return false;
     }
   }
-  return true;
+  return !is_extension_header(packet.protocol);
 }
 
 /// Parses the IP packet that `packet.ether_type`, `packet.ip_offset` and `packet.vlan_mask`
@@ -304,14 +308,17 @@ OVERLAY_POLICY_STEP bool parse_link_headers(const Reader& reader, int32_t outer_
   constexpr uint8_t kSnapAccessPoint = 0xaa;
   packet = {};
   uint32_t offset = wire::kEthernetHeaderSize;
-  uint32_t tag_count = outer_tag >= 0 ? 1 : 0;
+  const uint32_t outer_tag_count = outer_tag >= 0 ? 1 : 0;
   uint32_t vlan_ids = outer_tag >= 0 ? outer_tag & 0xfff : 0;
   alignas(4) uint8_t field[wire::kVlanTagSize] = {};
   reader.read_bytes(offset - sizeof field, field, sizeof field);
   uint16_t ether_type = wire::load_big_endian<uint16_t>(field + 2);
-  for (; is_vlan_type(ether_type) && tag_count < wire::kMaxVlanTagCount &&
-         reader.read_bytes(offset, field, sizeof field);
-       ++tag_count) {
+  OVERLAY_POLICY_UNROLL_FOR_BPF
+  for (uint32_t count = 0; count < wire::kMaxVlanTagCount; ++count) {
+    if (!is_vlan_type(ether_type) || outer_tag_count + count == wire::kMaxVlanTagCount ||
+        !reader.read_bytes(offset, field, sizeof field)) [[likely]] {
+      break;
+    }
     vlan_ids = vlan_ids << 12 | (wire::load_big_endian<uint16_t>(field) & 0xfff);
     ether_type = wire::load_big_endian<uint16_t>(field + 2);
     offset += sizeof field;

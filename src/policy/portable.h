@@ -6,9 +6,13 @@
 /// The kernel rejects the type information of a BPF function with a reference parameter.
 #define OVERLAY_POLICY_STEP [[gnu::always_inline]] inline
 
+/// Linux 6.1 rejects a loop whose back edge the compiler has made a fall-through, so the classifier
+/// gets every loop unrolled.
 #ifdef __bpf__
 #define OVERLAY_POLICY_UNROLL _Pragma("unroll")
+#define OVERLAY_POLICY_UNROLL_FOR_BPF _Pragma("unroll")
 #else
+#define OVERLAY_POLICY_UNROLL_FOR_BPF
 #define OVERLAY_POLICY_UNROLL _Pragma("GCC unroll 8")
 #endif
 

@@ -1,8 +1,8 @@
 // A packet that would be a reply, but whose connection the table lacks. The VM may have opened that
 // before it was tracked, and may only be waiting for its peer.
 //
-// The VM itself knows. overlayd sends it a TCP keep-alive probe in place of the denied segment. A VM
-// that has the connection acknowledges that, which adds the entry, and any other sends a reset.
+// The VM itself knows. overlayd sends it a TCP keep-alive probe in place of the denied segment. A
+// VM that has the connection acknowledges that, which adds the entry, and any other sends a reset.
 #pragma once
 
 #include "policy/connection_table.h"
@@ -22,9 +22,10 @@ OVERLAY_POLICY_STEP bool handle_unknown_reply(ConnectionTable& table, const Read
       size > ProbeRequest::kMaxSize) {
     return false;
   }
-  ProbeRequest& request = table.probe_requests[mask_index(
-      hash_key(make_connection_key(packet, /*is_sent=*/false)) >> 32,
-      ConnectionTable::kProbeRequestCount - 1)];
+  ProbeRequest& request =
+      table
+          .probe_requests[mask_index(hash_key(make_connection_key(packet, /*is_sent=*/false)) >> 32,
+                                     ConnectionTable::kProbeRequestCount - 1)];
   if (load_word(request.state) == kSlotEmpty &&
       replace_word(request.state, kSlotEmpty, kSlotBeingWritten)) {
     request.outer_tag = outer_tag;

@@ -22,4 +22,4 @@ set(pytest_command env PYTHONPATH=${PROJECT_SOURCE_DIR}/tests
   /usr/bin/python3 -B -m pytest -q -p no:cacheprovider)
 add_lab_tests(fast_path test_debian_kernels.py test_cutover_on_linux_6_1
   test_cutover_on_linux_6_12 test_devices_of_linux_6_1 test_devices_of_linux_6_12
-  test_verifier_of_linux_6_1 test_verifier_of_linux_6_12)
+  test_rules_on_linux_6_1 test_verifier_of_linux_6_1 test_verifier_of_linux_6_12)

@@ -7,6 +7,7 @@ from harness.namespace import BIN_DIRECTORY
 
 DIRECTORY = Path(__file__).resolve().parent
 VERIFIER_TEST = BIN_DIRECTORY.parent / "tests/bin/verifier_test"
+RULE_PATHS_TEST = VERIFIER_TEST.with_name("rule_paths_test")
 MODULES = ("geneve", "bonding", "8021q", "act_skbedit", "sch_fq", "sch_fq_codel", "sch_tbf",
            "xfrm_user")
 
@@ -22,6 +23,11 @@ def test_verifier_of_linux_6_1():
 
 def test_verifier_of_linux_6_12():
     assert run_on_debian_kernel([VERIFIER_TEST], version="6.12") == 0
+
+
+def test_rules_on_linux_6_1():
+    arguments = [RULE_PATHS_TEST, "--gtest_filter=*/Classifier*"]
+    assert run_on_debian_kernel(arguments, version="6.1", timeout_s=580) == 0
 
 
 def test_cutover_on_linux_6_1():

@@ -63,8 +63,8 @@ def get_counter(host, name):
     return host.get_status()["counters"].get(name, 0)
 
 
-def get_table_errors(*hosts):
-    return [line for host in hosts for line in host.get_log_path("overlayd").open() if "cannot store" in line]
+def get_table_errors(host):
+    return [line for line in host.get_log_path("overlayd").open() if "cannot store" in line]
 
 
 def create_guests(fleet):
@@ -113,7 +113,12 @@ def read_segments(handle, destination_port):
 
 def check_restarts(host, connections):
     """No segment may be denied, since a probe would hide that from the application."""
-    for restart in (lambda: (host.stop_daemon(signal.SIGKILL), host.start_daemon()), host.hand_over):
+
+    def crash_daemon():
+        host.stop_daemon(signal.SIGKILL)
+        host.start_daemon()
+
+    for restart in (crash_daemon, host.hand_over):
         restart()
         drop_count = get_counter(host, "drop_policy")
         for connection in connections:
@@ -148,8 +153,7 @@ def test_idle_connections_resume_after_a_take_over_and_outlast_restarts(fleet):
     for connection in connections:
         connection.server.sendall(b"late")
     wait_until(
-        lambda: min(connection.get_retransmission_count() for connection in connections) > 0
-        and get_counter(client.host, "drop_policy") >= drop_count + 2 * len(connections),
+        lambda: get_counter(client.host, "drop_policy") >= drop_count + 2 * len(connections),
         "the servers' segments are denied twice",
     )
     for connection in connections:

@@ -95,7 +95,11 @@ inline policy::Ticks get_ticks() {
 /// Returns the network's entry in the directory, or 0.
 inline uint64_t find_published_network(uint32_t vni) {
   PolicyDirectory* directory = find_value(policy_map, 0);
-  for (uint32_t step = 0; directory != nullptr && step < PolicyDirectory::kProbeCount; ++step) {
+  if (directory == nullptr) {
+    return 0;
+  }
+#pragma unroll
+  for (uint32_t step = 0; step < PolicyDirectory::kProbeCount; ++step) {
     if (const uint64_t entry = policy::load_word(directory->get_entry(vni, step));
         entry == 0 || entry >> 40 == vni) {
       return entry;
@@ -106,6 +110,7 @@ inline uint64_t find_published_network(uint32_t vni) {
 
 inline const PublishedVm* find_published_vm(PolicyBlock& block, const PublishedNetwork& network,
                                             MacAddress mac) {
+#pragma unroll
   for (uint32_t step = 0; step < PublishedNetwork::kProbeCount; ++step) {
     if (const auto element = get_block_value<uint64_t>(block, network.get_index_offset(mac, step));
         element >> 16 == mac && element != 0) {
@@ -133,8 +138,7 @@ using overlay::bridge::bpf::RuleScratch;
 
 [[gnu::noinline]] int overlay_parse_link(__sk_buff* skb, overlay::policy::Packet* packet) {
   using namespace overlay::bridge::bpf;
-  return packet != nullptr &&
-         parse_link_headers(SkbReader{skb}, get_outer_tag(skb), *packet);
+  return packet != nullptr && parse_link_headers(SkbReader{skb}, get_outer_tag(skb), *packet);
 }
 
 [[gnu::noinline]] int overlay_parse_ip(__sk_buff* skb, overlay::policy::Packet* packet,
@@ -243,8 +247,11 @@ using overlay::bridge::bpf::RuleScratch;
     return 0;
   }
   work->peer = policy::RulesView{block->bytes, work->rules_offset}.get_header().untagged_rules;
-#pragma nounroll
-  for (uint32_t index = 0; index < wire::kMaxTagCount && index < source->tag_count; ++index) {
+#pragma unroll
+  for (uint32_t index = 0; index < wire::kMaxTagCount; ++index) {
+    if (index >= source->tag_count) {
+      break;
+    }
     overlay_add_tag(block, work, source->tags[index]);
   }
   return load_once(source->key.mac) == work->peer_mac && load_once(source->key.vni) == vni;

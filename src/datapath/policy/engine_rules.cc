@@ -12,7 +12,8 @@ void Engine::reload_connection_tables() {
 
 void Engine::deliver_probes(VmKey vm, std::span<const OwnedFrame> probes) {
   LocalPorts& ports = implementation_->begin_operation().ports;
-  if (LocalPort* port = ports.find(vm); port != nullptr && port->vm != nullptr && port->can_send()) {
+  if (LocalPort* port = ports.find(vm);
+      port != nullptr && port->vm != nullptr && port->can_send()) {
     for (const OwnedFrame& probe : probes) {
       ports.deliver(*port, probe);
     }
