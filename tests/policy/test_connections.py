@@ -195,7 +195,10 @@ def test_fragments_errors_and_denied_floods_stay_in_the_kernel(fleet):
             for port in (*range(1, 21), UDP_PORT):
                 requester.sendto(b"a", (remote.ipv4, port))
             assert responder.recv(100) == b"a"
-        get_change = lambda name: get_counter(remote.host, name) - before.get(name, 0)
+
+        def get_change(name):
+            return get_counter(remote.host, name) - before.get(name, 0)
+
         wait_until(lambda: get_change("drop_policy") == 20 * round_count, "all are counted")
         return round_count - get_change("kernel_delivered")
 

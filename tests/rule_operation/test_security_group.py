@@ -8,7 +8,6 @@ import sys
 import threading
 import urllib.request
 
-import pytest
 
 from harness import LinuxGuest, TcpStream, poll_until, wait_until
 from scripted_cloud import create_reporting_hosts, get_error, wait_for_vm, write_domain
@@ -199,8 +198,6 @@ def test_allowed_connections_survive_a_cutover_and_denied_ones_never_open(fleet)
     assert stream.finish_stream().is_clean
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a host learns a connection only from a packet of its opener")
 def test_download_survives_take_over(fleet):
     web, db = create_tagged_guests(fleet, *fleet.create_hosts(2))
     add_rules(fleet)
