@@ -62,7 +62,7 @@ async def reset_host(host_name: str, guest_interfaces: list[str], bridges: list[
         await asyncio.sleep(0.01)
     await run_ip_commands(host_name, [f"fdb flush dev {name} nopermanent" for name in bridges],
                           "bridge")
-    await asyncio.to_thread(_detach_programs, host_name, kept_interfaces)
+    await asyncio.to_thread(_detach_programs, host_name, [*kept_interfaces, *bridges])
     qdiscs = json.loads(await check_command(["tc", "-json", "qdisc"], host_name))
     await run_ip_commands(host_name, [f"qdisc delete dev {qdisc['dev']} clsact"
                                       for qdisc in qdiscs if qdisc["kind"] == "clsact"], "tc")
