@@ -5,8 +5,10 @@
 #include <xxhash.h>
 
 #include <fstream>
+#include <set>
 
 #include "common/file.h"
+#include "daemon/membership/state_log.h"
 #include "daemon/state.pb.h"
 #include "tests/common/temporary_directory.h"
 
@@ -203,6 +205,18 @@ TEST_F(StateDeltaTest, ASaveRepairsAFileThatWasRemovedDamagedOrReplaced) {
   std::filesystem::remove_all(config_.state_directory);
   save_change();
   EXPECT_TRUE(is_current(file_.load_state()));
+}
+
+TEST_F(StateDeltaTest, AppendsToALargeFileSeldomChangeItsSize) {
+  std::string payload(100'000, 'a');
+  std::set<size_t> sizes;
+  for (int index = 0; index < 100; ++index) {
+    payload.append(1000, static_cast<char>(index));
+    write_state_log(path_, payload, common::Durability::kFsync);
+    ASSERT_TRUE(decode_state_log(common::read_file(path_)) == payload) << index;
+    sizes.insert(std::filesystem::file_size(path_));
+  }
+  EXPECT_EQ(sizes.size(), 3);
 }
 
 TEST_F(StateDeltaTest, AHardLinkKeepsItsContent) {

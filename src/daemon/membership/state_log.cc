@@ -17,6 +17,9 @@ constexpr size_t kVersionOffset = 8;
 constexpr size_t kChecksumOffset = 12;
 constexpr size_t kSizeOffset = 20;
 constexpr size_t kHeaderSize = 28;
+/// A durable file of at least this size grows in steps of zeros of this size. The sync of an append
+/// that changes the size also commits the file system's journal, which writes three more blocks.
+constexpr size_t kGrowthSize = 64 << 10;
 
 uint64_t compute_checksum(std::string_view payload) {
   return XXH3_64bits(payload.data(), payload.size());
@@ -95,7 +98,13 @@ void write_state_log(const std::filesystem::path& path, std::string_view payload
       common::check_system_call(::fdatasync(file.get()), "fdatasync " + path.string());
     }
   };
-  write_at(kHeaderSize + offset, payload.substr(offset));
+  std::string tail(payload.substr(offset));
+  if (const size_t size = kHeaderSize + payload.size(); durability == common::Durability::kFsync &&
+                                                        size >= kGrowthSize &&
+                                                        size > std::filesystem::file_size(path)) {
+    tail.append(kGrowthSize, '\0');
+  }
+  write_at(kHeaderSize + offset, tail);
   write_at(0, header);
 }
 

@@ -1,6 +1,6 @@
 // The format of the state file and its copy: an 8-byte magic, a 32-bit version, the XXH3-64 of the
-// payload and its 64-bit size, all big-endian, then the payload. Bytes after the payload are an
-// unfinished append. Version 1, of release 0.4.0 and earlier, has no size.
+// payload and its 64-bit size, all big-endian, then the payload. Bytes after the payload are zeros
+// or an unfinished append. Version 1, of release 0.4.0 and earlier, has no size.
 //
 // An append first makes its bytes durable, and then overwrites the header, which lies within one
 // sector. A crash therefore leaves the old payload or the new one, and any damage is detected.
