@@ -194,6 +194,8 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
   if (is_managed) {
     // An overlayd that restarts on tables which call it unmanaged keeps no receipts for its peers.
     wait.add_required_hosts(arguments.host_name);
+    // A peer with older tables learns of the adoption from this host.
+    wait.add_hosts(arguments.host_name);
   }
   client.wait_until(wait);
 }

@@ -16,12 +16,16 @@ template <typename Request, typename Response>
 Response call_as_operator(CommandContext& context,
                           grpc::Status (api::FleetApi::Stub::*method)(grpc::ClientContext*,
                                                                       const Request&, Response*),
-                          const Request& request) {
+                          const Request& request,
+                          std::optional<std::chrono::seconds> timeout = std::nullopt) {
   const ClientOptions& options = context.get_client_options();
   validate_endpoints(options);
   Response response;
   call_fleet_api(options.endpoints, common::load_channel_credentials(find_tls_files(options)),
                  [&](api::FleetApi::Stub& stub, grpc::ClientContext& call) {
+                   if (timeout) {
+                     call.set_deadline(std::chrono::system_clock::now() + *timeout);
+                   }
                    return (stub.*method)(&call, request, &response);
                  });
   return response;
@@ -82,12 +86,14 @@ void add_adoption_obstacles(CommandContext& context, const std::vector<std::stri
 void hand_back_hosts(CommandContext& context) {
   constexpr uint32_t kWaveGrowthFactor = 4;
   constexpr uint32_t kMaxWaveSize = 256;
+  // Above the controller's timeout for a host with the most VMs that it can adopt.
+  constexpr std::chrono::minutes kWaveTimeout(40);
   api::HostCommandRequest request;
   request.set_max_host_count(1);
   api::HostCommandReport report;
   do {
     const api::HostCommandReport wave =
-        call_as_operator(context, &api::FleetApi::Stub::HandBackHosts, request);
+        call_as_operator(context, &api::FleetApi::Stub::HandBackHosts, request, kWaveTimeout);
     report.set_host_count(report.host_count() + wave.host_count());
     report.mutable_errors()->insert(wave.errors().begin(), wave.errors().end());
     request.set_last_host_name(wave.last_host_name());

@@ -27,6 +27,9 @@ constexpr std::chrono::seconds kMaxTokenValidity = std::chrono::days(7);
 constexpr auto kChangeTimeout = 10s;
 /// Longer than the command's own default timeout.
 constexpr auto kCommandTimeout = 90s;
+/// A hand-back detaches up to seven programs for each VM, and Linux waits for an RCU grace period
+/// after each.
+constexpr auto kHandBackTimeoutPerVm = 500ms;
 
 int64_t get_unix_time() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
 
@@ -180,7 +183,8 @@ grpc::Status FleetService::JoinFleet(grpc::ServerContext* context, const api::Jo
 
 api::HostCommandReport FleetService::run_commands(const std::vector<std::string>& host_names,
                                                   schema::AdoptionCommand::Action action,
-                                                  const api::HostCommandRequest& request) {
+                                                  const api::HostCommandRequest& request,
+                                                  Clock::duration timeout) {
   api::HostCommandReport report;
   report.set_host_count(host_names.size());
   const std::shared_ptr<const Presence> presence = replica_.get_directory().get_presence();
@@ -194,7 +198,7 @@ api::HostCommandReport FleetService::run_commands(const std::vector<std::string>
       (*report.mutable_errors())[name] = "its agent is not connected";
     }
   }
-  const auto results = replica_.get_broker().run_commands(commands, kCommandTimeout);
+  const auto results = replica_.get_broker().run_commands(commands, timeout);
   for (const std::string& name : host_names) {
     if (const auto result = results.find(get_agent_key(name));
         result != results.end() && !result->second.error().empty()) {
@@ -211,7 +215,7 @@ grpc::Status FleetService::CheckHosts(grpc::ServerContext* context,
     require_operator(*context);
     replica_.synchronize();
     *response = run_commands(replica_.read_state(list_adoptable_hosts),
-                             schema::AdoptionCommand::ACTION_CHECK, *request);
+                             schema::AdoptionCommand::ACTION_CHECK, *request, kCommandTimeout);
   });
 }
 
@@ -222,6 +226,7 @@ grpc::Status FleetService::HandBackHosts(grpc::ServerContext* context,
     require_operator(*context);
     replica_.synchronize();
     std::vector<std::string> names;
+    size_t max_vm_count = 0;
     replica_.read_state([&](const FleetState& state) {
       // Their take-over may still be running. An agent runs the hand-back after it.
       const std::vector<std::string> due_names = list_due_hosts(state.plan);
@@ -230,6 +235,7 @@ grpc::Status FleetService::HandBackHosts(grpc::ServerContext* context,
         if (entry.host.reports_ports() && name > request->last_host_name() &&
             (entry.host.has_adoption() || adopting_names.contains(name))) {
           names.push_back(name);
+          max_vm_count = std::max(max_vm_count, entry.interfaces.size());
         }
       }
     });
@@ -237,7 +243,9 @@ grpc::Status FleetService::HandBackHosts(grpc::ServerContext* context,
     const bool has_more =
         request->max_host_count() != 0 && names.size() > request->max_host_count();
     names.resize(has_more ? request->max_host_count() : names.size());
-    *response = run_commands(names, schema::AdoptionCommand::ACTION_HAND_BACK, *request);
+    *response =
+        run_commands(names, schema::AdoptionCommand::ACTION_HAND_BACK, *request,
+                     kCommandTimeout + static_cast<int>(max_vm_count) * kHandBackTimeoutPerVm);
     response->set_last_host_name(has_more ? names.back() : "");
   });
 }

@@ -27,7 +27,8 @@ class FleetService : public api::FleetApi::Service {
   void add_host(const api::JoinRequest& request, bool may_exist);
   api::HostCommandReport run_commands(const std::vector<std::string>& host_names,
                                       schema::AdoptionCommand::Action action,
-                                      const api::HostCommandRequest& request);
+                                      const api::HostCommandRequest& request,
+                                      Clock::duration timeout);
 
   Replica& replica_;
   const std::filesystem::path credentials_directory_;
