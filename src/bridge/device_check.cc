@@ -8,6 +8,19 @@
 namespace overlay::bridge {
 namespace {
 
+bool has_same_link(Netlink& netlink, const Link& expected, DeviceCheckResult& result) {
+  const bool is_segmenter = expected.name == kSegmenterInputName;
+  // Linux announces every change of a device that is up.
+  if (expected.is_up && !is_segmenter) {
+    return true;
+  }
+  const std::optional<Link> link = netlink.find_link(expected.ifindex);
+  if (link && is_segmenter) {
+    result.segmenter_drop_count = link->transmit_drop_count;
+  }
+  return link && has_same_state(*link, expected);
+}
+
 bool has_static_entries(Netlink& netlink, const ExpectedDevice& device) {
   if (device.static_macs.empty()) {
     return true;
@@ -37,14 +50,10 @@ DeviceCheckResult check_devices(Netlink& netlink, std::span<const ExpectedDevice
   for (const ExpectedDevice& device : devices) {
     bool is_unchanged = false;
     try {
-      const std::optional<Link> link = netlink.find_link(device.link.ifindex);
-      if (link && link->name == kSegmenterInputName) {
-        result.segmenter_drop_count = link->transmit_drop_count;
-      }
-      is_unchanged = link && has_same_state(*link, device.link) && has_programs(device) &&
+      is_unchanged = has_same_link(netlink, device.link, result) && has_programs(device) &&
                      has_static_entries(netlink, device) &&
                      (!device.transmit_queue_count ||
-                      device.transmit_queue_count == get_transmit_queue_count(*link));
+                      device.transmit_queue_count == get_transmit_queue_count(device.link));
     } catch (const std::runtime_error&) {
       // The caller reads the device again, and reports a failure that lasts.
     }

@@ -583,7 +583,6 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
     std::unique_lock update_lock = host_.data_plane->get_ports().get_guests().begin_update();
     bound = binder.bind_changed_ports(
         links, [&](uint32_t vni) { return read_network(classifier, vni); }, fdb_entries);
-    share_fast_path_maps();
     const bool has_slot_changes = binder.take_slot_changes();
     if (has_slot_changes) {
       publish_slots();
