@@ -29,5 +29,5 @@ One real `overlayd`, one remote VM added, the mean of 10 or 30 changes.
 
 Once the deltas are as large as the snapshot, which here takes about 5,000 changes, one save rewrites the file.
 
-At the device, the goal of 16 KB is missed. Each append changes the file's size, so its sync also commits ext4's journal. Writing the space for the deltas
-as zeros with the snapshot should leave two blocks, 8 KB. The format permits that, and it was not tried.
+Each append changed the file's size, so its sync also committed ext4's journal. A file of 64 KiB or more now grows by 64 KiB of zeros at a time.
+For 400 appends of 180 bytes to a payload of 790 KB, on ext4 with 4 KiB blocks, the device got 8,837 bytes for each instead of 21,032. A smaller file still takes the 21 KB.
