@@ -68,6 +68,15 @@ committed after 2 to 44 ms. The rest is the control thread of `overlayd`, which 
 
 The load differed too much to give either change a figure of its own.
 
+With incremental binding, on four CPUs of a machine with a load average near 100, a second thread timed one request for the RTNL lock every 3 ms:
+
+| Evidence | Median | p99 in two runs | Samples over 100 ms in the second run | The longest of those without its waits for the lock |
+|---|---|---|---|---|
+| libvirt | 23 and 26 ms | 452 and 423 ms | 16 of 200 | 104 ms |
+| First frame | 28 and 24 ms | 296 and 126 ms | 5 of 200 | 46 ms |
+
+So the tail is the lock, which all fleets on that machine shared. How much of it is this fleet's own use is not known.
+
 ## Wrong guesses
 
 - `network add shop --vni 7` first renamed a reported `vni-7`. That cut off its VMs for good: hosts take a new name for a reuse of the VNI, and drop the
