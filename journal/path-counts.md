@@ -62,18 +62,9 @@ As a sender it needs the hashes and digests, which the receiver computes from it
   In a test of ten restarts, three lost frames instead of nine. Those ended before the sender had paused.
 - A request can overtake frames that GRO holds. A reply that lacks only frames of the last 20 ms therefore prompts another request, and no pause.
 
-## Simulation seeds that still fail
+## Simulation seeds that failed
 
-The goal of 50,000 new seeds without a failure is not met: 11 of the 50,000 from 85000000 fail. Run one with `overlay-simulation --seed N`.
-
-| Seed | Failure | Cause |
-|---|---|---|
-| 82007025 | A frame is 14 ms overdue. | Pacing. |
-| 84005923 | A frame is 3.2 s overdue. | Apparently a limit of the checker with a stalled guest. Not confirmed. |
-| 85000685, 85013437, 85021227, 85031150, 85041918 | A frame is up to 0.5 s overdue. | Not traced. |
-| 85022170, 85036885, 85042537, 85042972 | A frame is lost. | The receiver has read it, and apparently holds it behind a gap of `loss_repair` and then counts it in `drop_fenced`. In the first and third, the sender loses power before it can resend. |
-| 85021916 | A frame is lost. | Not traced. Both hosts are killed within 0.6 s of its arrival. |
-| 85001740 | A false too-big signal. | Apparently a lane that left a path whose MTU fell to 1627 for one of 1613, although the frame of 1626 bytes fitted the first. |
+With counts, 11 of the 50,000 seeds from 85000000 failed. [Simulation failures](simulation-failures.md) has their causes.
 
 ## Two races in owner changes
 

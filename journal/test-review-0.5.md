@@ -41,7 +41,8 @@ To see what the setting hides, the review ran most of them without it.
 | Simulation: `slow_path_fence`, `stale_congestion`, `pause_beside_slow_peer`, `numbers_after_worker_change`, `fence_after_reboot`, `gap_after_expired_copies`, `replayed_reply_after_handover` | **Looser** | Each had the seed that found its bug, and now has 100 other seeds. Nothing shows that those reach the bug. The old seeds pass, but their schedules have shifted, so they were not restored |
 | `simulation_open_late_signal`, `open_timeout_between_partitions`, `open_adoption_delay` | **Missing** | The bugs are not fixed, and their seeds now pass. `adoption_beside_filter` does not reach the third |
 | `simulation_open_paused_receiver`, `open_signal_after_worker_change`, `open_closed_format` | Same | Each has a unit test in its place |
-| `simulation_open_stacked_faults`, `open_late_beside_filter`, `open_outage_loss` | Stricter | They must pass now. The last one only with `loss_repair` |
+| `simulation_open_stacked_faults`, `open_late_beside_filter` | Stricter | They must pass now |
+| `simulation_open_outage_loss` | **Looser**; restored later | The review first called it stricter, which was wrong. `--require-resend` had been removed, so the excuses for a receiver's reboot and a gap's timeout always applied, and the replacement ran 300 seeds instead of up to 5,000. The option is back: `simulation_outage_loss_at_reboot` is the old test with only reboots and partitions, and `simulation_required_resend` must pass without reboots. The `Extended` tests `all_faults_resend` and `required_resend` run 5,000 seeds each, with and without `loss_repair` |
 | `simulation_without_arrival-order`, `without_lease-from-request` | Same | They also disable `late-frames`, which alone prevents the mismatch |
 | Simulation: fence triggers, size checker | Stricter; same | The triggers waited for a message that was never sent. The 12 bytes count only with the setting |
 | lab/rule: `may_wait_behind_gap`; `ReceiversLaterCrash...` | Stricter | An excuse for every frame now needs a number and a preceding fault |

@@ -27,3 +27,6 @@ One that nothing has overtaken is fenced at once, and sent again in fragments.
 | The same, only on an idle path | It passes the script, but not a busy pair, and a classifier would have to punt these frames |
 | A probe before each such frame | Four control packets for each, and the MTU can still fall between the two |
 | Always fragment them to 1,200 bytes | It changes frames that fit |
+
+**The first of them was then built, and failed.** A lane's smaller frames waited until its last large one without DF was drained. The script passed. In virtual time, at a round trip of 22 ms,
+5,000 pairs of a large and a small datagram in one second delivered 89 frames instead of 9,892. A silent drop costs kernel VXLAN that datagram and all later ones of its size, so the change was not kept.

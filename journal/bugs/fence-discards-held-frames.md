@@ -22,3 +22,5 @@ Seeds 71008556, 71016568, 71045411, 71046167 and 71046527 stopped failing when [
 
 **A related repeat, seed 84008687:** the crash log has one stream's numbers. While a restarted sender's two streams alternated, a crash lost the live one, and the next process requested a delivered frame.
 It now tells the sender that it may have lost a position.
+
+**Since then,** a fence [no longer discards held frames](../simulation-failures.md#a-fence-discarded-frames-that-had-arrived).

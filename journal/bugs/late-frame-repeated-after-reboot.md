@@ -20,3 +20,7 @@ also defeat a fence that survives the reboot, and its control, which keeps the d
 **Test:** `tests/regression/adoption/late-frame-repeated-after-reboot.py`, an expected failure.
 
 **With the [quarantine](../resend-behind-fence.md):** unchanged. It covers 2 s, and the test's originals take 30 s. A sparse pair could avoid the port for longer and have it fenced again after a reboot. That would pass this script, but not help a pair that is busy or idle, so it was not built.
+
+**That was then built, and failed.** The quarantine lasted 60 s, and the sender requested a fence again if a lease reply no longer listed it. The script still repeated 19 of 50 frames, for a cause that was not traced.
+Six unit tests failed, among them those that require a lane to return to its port and a fresh frame to pass soon after a partition. A sender cannot tell a port that holds packets for 30 s from one that has dropped them,
+so every outage would cost its ports for a minute.

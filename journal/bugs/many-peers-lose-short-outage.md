@@ -19,3 +19,5 @@ The receiver could instead hold the first frame after a silence until the sender
 (`tests/regression/record/quick-restart-loses-frames-by-default.py`).
 
 **Test:** `tests/regression/core/many-peers-lose-short-outage.py`.
+
+**The remainder is a [limit](../../docs/limits.md).** Kernel VXLAN loses those frames too, and more frequent requests would add to [control packets](../control-packets.md) that are already over their goal.

@@ -24,3 +24,6 @@ it deletes the entry after a single `sync`, and sends one frame. The same holds 
 - An announcement before the entry changes. It needs each unmanaged host's state in the tables, and a round trip through the controller before every change.
 
 **Test:** `tests/regression/adoption/move-repeats-first-flooded-unicast.py`, an expected failure.
+
+**The twin test.** `relay-drops-one-of-two-identical.py` gives the new host the same two packets and requires two deliveries. Pairing only before the old host's retirement would pass both scripts,
+but would lose the twin's frame in that interval. It was not built.

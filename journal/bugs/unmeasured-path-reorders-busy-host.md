@@ -12,3 +12,5 @@ It also [lost over 5,000 frames](paced-release-overflows-receiver.md) behind an 
 **Fix:** only that peer's frames wait, for a packet's lifetime, and then leave at 1.5 times their arrival rate. A change that would fill the hold is refused. See [the owner change](../owner-change.md).
 
 **Test:** `tests/regression/adoption/unmeasured-path-reorders-busy-host.py`.
+
+**Its setup failed** when the kernel hashed the first test frame to the path of 900 ms, because that frame gets 250 ms. The script now checks the delivery before it adds the delay.

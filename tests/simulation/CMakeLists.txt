@@ -94,7 +94,7 @@ add_simulation_test(fence_before_first_delivery --seed 71035649)
 foreach(seed 71008556 71016568 71045411 71046167 71046527 80000608)
   add_simulation_test(fence_keeps_held_frames_${seed} --seed ${seed})
 endforeach()
-# A path dies behind a gap, and its sender then crashes or is cut off: journal/path-counts.md.
+# A path dies behind a gap, and its sender then crashes or is cut off: journal/simulation-failures.md.
 foreach(seed 85021916 85022170 85036885 85042537 85042972)
   add_simulation_test(held_frames_outlast_sender_${seed} --seed ${seed})
 endforeach()
@@ -146,5 +146,15 @@ add_safeguard_test(rename-keeps-placement "P6 lost" --faults move,rename,delay)
 add_safeguard_test(removal-release "P3 reordered" --faults move,remove,re-add,pause)
 # The same seeds must pass with that safeguard, or its absence would not be the cause.
 add_extended_simulation_test(with_removal-release --count 5000 --faults move,remove,re-add,pause)
+# Expected failures: journal/simulation-failures.md. Any change of the protocol can shift a seed.
+foreach(seed 87014396 87039341 87041832 87047851)
+  add_extended_simulation_test(open_delay_${seed} --seed ${seed} --expect "P7 uncontained delay")
+endforeach()
+add_extended_simulation_test(open_fast_path_repeat --seed 1031 --expect "P6 duplicated"
+  --fast-path --exclude-faults mtu,mtu-dip)
+add_extended_simulation_test(open_fast_path_event --seed 1518 --expect "P5 false suspicion"
+  --fast-path --exclude-faults mtu,mtu-dip)
+add_extended_simulation_test(open_fast_path_mtu_dip --expect "P5 silent" --count 5000
+  --fast-path --faults mtu-dip)
 add_simulation_test(default_resend_without_lane-pause --disable lane-pause --expect "P6 lost"
   --count 200 --check-resend --loss-repair 0 --faults stage,partition)

@@ -1,0 +1,76 @@
+# The simulation's last failures, and its model of the fast path
+
+## Problem
+
+At commit 71819d3a, 11 of the 50,000 seeds from 85000000 failed: five lost a frame, five delayed one, and one gave a false too-big signal. Two more were known.
+The simulation had no classifier, although that carries most frames of an adopted host.
+
+## A fence discarded frames that had arrived
+
+In four seeds, a path with `loss_repair` died while frames waited behind a gap. Its fence discarded them, because the sender had promised to repeat them behind the missing ones.
+The sender then lost power, or was cut off until its copies had expired.
+
+| Option | Verdict |
+|---|---|
+| Deliver the held frames at the fence | The missing ones are lost, which [took only two faults](bugs/fence-abandons-other-gaps.md). That was the first design |
+| Discard them only after a second exchange | The sender can fail just after that one too. Not built |
+| Deliver them at a timeout, and recognize their repeats by hash | The hashes would have to survive a crash of the receiver. Not built |
+| **Send the missing frames on another route, under their numbers** | Chosen |
+
+That route may be VXLAN, which has no numbers, so the frames travel in control messages. Such segments [had been removed once](bugs/falling-mtu-loses-fragmentable.md). These are named by stream and number,
+so two frames cannot be joined, and they are used only while a path is silent. The promise to repeat, and the gap timeout of ten round trips, are gone.
+The price is that a gap on a dead path times out above a round trip of about 220 ms, by calculation.
+
+The first version failed `PathThatDiesWithAnOpenGapLosesNoFrame` at a round trip of 160 ms, because the sender took the first request about a silent path for a repeat of the one before.
+The first guess, that the route which had last answered was the dead one, was possible too but not the cause.
+
+## Other causes
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 82007025, 85021227, 85041918 | A backlog stayed at its smallest window. The base round trip carried the name of the newest route, not of the one on which it was measured, so a longer route looked like a queue. A window under 16 frames also could not grow by a sixteenth | Each sample keeps its route, and the growth is rounded up |
+| 85000685 | Replies that had waited for a paused worker counted as congestion, and a request was repeated only after 0.9 s | The pause is subtracted |
+| 86014569 | A restarted sender's fence named a late frame of its predecessor, so it took some of its own for delivered. Its fast clock had also fenced after 109 ms | A marker's report on such a frame sets the ring's base, and the fence waits 1% longer |
+| 84005923 | The checker. A frame that a path had dropped for its size reached its host within the allowance of a signal, but a signal's clock does not stop for the receiving guest's stall | The last hop is judged as a frame's |
+| 85021916 | The checker. A gap waits 1.25 round trips on a distant pair, as documented, but the rule knew only 500 ms | The rule has the documented timeout |
+
+After the first three changes (the fence, the pace and the pause), 2 of the 25,000 seeds from 86000000 failed.
+
+## The model of the classifier
+
+`tests/simulation/classifier.cc` implements `SendOffload` and `ReceiveOffload`. It decides from the engine's tables which frames it may take, and does not run `KernelSender`, `KernelReceiver` or the BPF programs.
+It does not model segmentation, lost or truncated records, or unmanaged hosts' own classifiers. Its first 2,000 seeds had nine failures.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 1042, 546, 759 | After a handover or restart, the receipts claimed to be complete although the classifier had delivered frames before the first request. Those got false too-big events | The classifier's last delivery marks the receipts as incomplete |
+| 960 | A frame that had overtaken others in a kernel was in an earlier report's count, so the search for its receipt began too late | It begins 256 frames earlier |
+| 1075, 1488, 1689 | Two frames swapped in a kernel. The later one was counted but stayed in the ring, so the next report lacked a frame for good, and a switch waited 110 ms | Frames that are counted early are subtracted from the ring's base |
+
+Five repeated frames in an earlier run were the model's fault: its hosts lacked `shares_kernel_port`. A first fix for the swap, which only credited late frames to an empty ring, changed nothing.
+
+## Still open
+
+At commit b9944d6b, four of the 50,000 seeds from 87000000 fail. No frame is lost or repeated in them, and no signal is wrong. The goal of no failure is not met.
+
+| Seed | Overdue | Cause |
+|---|---|---|
+| 87047851 | 1.6 s | At a round trip of 240 ms, a repeated marker is still in flight when the fence is requested, and voids it. Each second request is refused too, probably because of replayed messages |
+| 87039341 | 0.13 s | Fences are refused repeatedly on a slow pair. Not traced further |
+| 87014396 | 0.29 s | The sender hands over while its receiver is down, and then waits 2 s with a fence, as for a path without copies. Why it lacks them is not traced |
+| 87041832 | 0.33 s | A broadcast waits 3.5 s after its host's pause. Not traced |
+
+Four seeds pass now only because their schedules have shifted:
+
+- 85001740: the only port that carried a frame was apparently in quarantine, and the frame got a too-big signal. Waiting for the quarantine would make it late instead.
+- 85013437: a frame was sent again on an untested port that was as slow as the first, and was fenced twice.
+- 85031150 and 86007723: a late frame beside a dead route and a one-way filter, and on a pair whose ports were nearly all slow. Not traced to the end.
+
+With `--fast-path --exclude-faults mtu,mtu-dip`, three of the seeds up to 4,000 failed shortly before that commit, and these two still do:
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 1031 | A frame arrives twice | Its path took 3 s, and the receiver restarted before the fence, so the count was unknown. Probably the frame had overtaken the reported one in a kernel. Giving up the first millisecond behind every such report would lose frames in ordinary restarts |
+| 1518 | A too-big event for a delivered frame | The path's delay rose by 180 ms, probably between the frame and a marker that had overtaken it in the sender's kernel |
+
+A frame that a brief fall of the MTU drops gets no signal on the fast path, because a classifier keeps no receipts. `simulation_open_fast_path_mtu_dip` shows that.
