@@ -60,6 +60,9 @@ At commit b9944d6b, four of the 50,000 seeds from 87000000 fail. No frame is los
 | 87014396 | 0.29 s | The sender hands over while its receiver is down, and then waits 2 s with a fence, as for a path without copies. Why it lacks them is not traced |
 | 87041832 | 0.33 s | A broadcast waits 3.5 s after its host's pause. Not traced |
 
+Seed 1175 is 0.4 s late with `--require-resend --loss-repair 2` and without the faults that reboot a host. It was not traced.
+With `--check-resend`, one of 5,000 seeds [loses a frame in two moves](bugs/double-move-drops-fenced-frames.md).
+
 Four seeds pass now only because their schedules have shifted:
 
 - 85001740: the only port that carried a frame was apparently in quarantine, and the frame got a too-big signal. Waiting for the quarantine would make it late instead.
