@@ -149,6 +149,15 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
   if (tables.get_peers().size() > kMaxCachedPeerCount) {
     prefetch_sources(batch);
   }
+  if (ports.get_enforcer().has_networks()) {
+    for (const DecodedPacket& decoded : batch) {
+      if (const LocalPort* port =
+              decoded.destination != nullptr ? decoded.destination->port : nullptr;
+          port != nullptr && port->rules.is_tracked) {
+        RuleEnforcer::prefetch_connection(*port, decoded.header.frame);
+      }
+    }
+  }
   SenderLimits& limits = control.get_sender_limits();
   if (limits.is_measuring()) [[unlikely]] {
     for (const DecodedPacket& decoded : batch) {

@@ -117,6 +117,16 @@ void RuleEnforcer::track_frames(const LocalPort& port, std::span<const Validated
   }
 }
 
+void RuleEnforcer::prefetch_connection(const LocalPort& port, wire::Bytes frame) {
+  const PortRules& rules = port.rules;
+  const policy::Packet packet = policy::parse_frame(frame);
+  const uint64_t hash = hash_key(make_connection_key(packet, /*is_sent=*/false));
+  // Any other frame loads the first entry, because a branch on this would be unpredictable.
+  const uint64_t is_needed = may_open_connection(rules.network->policy.get_view(), rules.endpoint,
+                                                 get_reverse_service(packet));
+  __builtin_prefetch(&get_entry(*rules.connections, hash & -is_needed, 0));
+}
+
 bool RuleEnforcer::admit_frame(const Vm& source, const SenderTags& tags, const Vm& destination,
                                wire::Bytes frame) {
   LocalPort& port = *destination.port;

@@ -61,6 +61,10 @@ class RuleEnforcer {
   /// Records the connections that `frames` from the port's guest open or continue. Call it before
   /// they are forwarded, with at most kBatchSize.
   void track_frames(const LocalPort& port, std::span<const ValidatedFrame> frames);
+  /// True if prefetch_connection() can help.
+  bool has_networks() const { return !networks_.empty(); }
+  /// Starts to load what admit_frame() will need for a `frame` to the port, whose VM is tracked.
+  static void prefetch_connection(const LocalPort& port, wire::Bytes frame);
   /// Returns false, after counting the drop, if `frame` must not reach `destination`, whose network
   /// has rules. No guest may be able to write `frame`.
   bool admit_frame(const Vm& source, const SenderTags& tags, const Vm& destination,
