@@ -5,7 +5,7 @@ overlay_add_test(connection_table_test
   LIBRARIES overlay_policy overlay_test_flows overlay_wire)
 
 overlay_add_test(rule_paths_test
-  SOURCES enforcers.cc property_test.cc stateful_test.cc
+  SOURCES enforcers.cc property_test.cc publisher_test.cc stateful_test.cc
   LIBRARIES overlay_bridge overlay_test_fleet overlay_test_flows)
 set_tests_properties(rule_paths_test PROPERTIES LABELS system)
 

@@ -12,6 +12,7 @@ from harness.namespace import Namespace
 
 TCP_PORT, UDP_PORT = 5432, 5353
 TIMEOUT_S = 30
+ETH_P_ALL = 3
 NETWORK_KEYS = f"""default = "deny"
 stateful = true
 [[network.rules]]
@@ -162,10 +163,32 @@ def test_idle_connections_resume_after_a_take_over_and_outlast_restarts(fleet):
             connection.client.recv(100)
 
 
-def test_fragments_errors_and_denied_floods_stay_in_the_kernel(fleet):
+def check_vlan_tags(client, server):
+    """Linux takes the outer tag out of a frame before the classifier sees it."""
+    with server.enter_namespace():
+        capture = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+        capture.bind(("eth0", ETH_P_ALL))
+    capture.settimeout(TIMEOUT_S)
+    with client.enter_namespace(), socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as sender:
+        sender.bind(("eth0", 0))
+        for tag_count, port in ((1, 9), (2, 9), (3, UDP_PORT), (1, UDP_PORT), (2, UDP_PORT)):
+            packet = struct.pack("!BBHIBBH8x", 0x45, 0, 36, 0, 64, socket.IPPROTO_UDP, 0)
+            packet += struct.pack("!HHHH", 1000, port, 16, 0) + b"tagged"
+            header = parse_mac(server.mac) + parse_mac(client.mac) + b"\x81\0\0\5" * tag_count
+            sender.send(header + b"\x08\0" + packet + bytes([tag_count, port == UDP_PORT]))
+    received = set()
+    with capture:
+        while not received >= {b"\1\1", b"\2\1"}:
+            if (frame := capture.recv(9000))[-8:-2] == b"tagged":
+                received.add(frame[-2:])
+    assert received == {b"\1\1", b"\2\1"}
+
+
+def test_vlan_tags_fragments_errors_and_denied_floods(fleet):
     client, remote, local = create_guests(fleet)
     fleet.adopt_hosts()
     for server in (remote, local):
+        check_vlan_tags(client, server)
         for address in (server.ipv4, server.ipv6):
             requester = open_socket(client, address, socket.SOCK_DGRAM)
             requester.connect((address, UDP_PORT))
