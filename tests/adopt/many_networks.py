@@ -30,8 +30,9 @@ class ManyNetworks:
         self.vnis = range(FIRST_VNI, FIRST_VNI + network_count)
         self.host.run_shell("sysctl -qw net.ipv6.conf.default.disable_ipv6=1")
         self.descriptors = {}
+        # Linux announces each port again when its forward delay ends, even without STP.
         self.run_ip_batch(command for vni in self.vnis for command in (
-            f"link add br{vni} up type bridge mcast_snooping 0",
+            f"link add br{vni} up type bridge mcast_snooping 0 forward_delay 0",
             f"link add vxlan{vni} mtu 1500 master br{vni} up type vxlan id {vni} dstport 4789 "
             f"local {self.host.address} nolearning"))
         self.run_ip_batch([self.create_port(vni, vni) for vni in self.vnis])
