@@ -1,16 +1,20 @@
 """Guests' connections through a whole cutover, with their frames on the fast path."""
 
+import os
 import signal
+import socket
 import time
 
 from harness import DatagramStream, LinuxGuest, TcpStream, wait_until
-from path_checks import adopt_host, assert_clean, assert_fast_path, create_adopted_pair, set_stage
+from path_checks import (adopt_host, assert_clean, assert_fast_path, create_adopted_pair,
+                         serialize_links, set_stage)
 
 
 def test_connections_survive_every_step(fleet):
     hosts = first_host, second_host = fleet.create_hosts(2)
     first, second = LinuxGuest(first_host), LinuxGuest(second_host)
     fleet.apply_inventory(keys_by_vm={first: "tags = [7, 9]", second: "tags = [9]"})
+    serialize_links(first, second)
     connections = [TcpStream(first, second), TcpStream(second, first, address=first.ipv6)]
     datagrams = [DatagramStream(first, second), DatagramStream(second, first)]
 
@@ -43,7 +47,7 @@ def test_connections_survive_every_step(fleet):
 def test_open_lanes_lose_nothing_in_a_restart(fleet):
     first, second = create_adopted_pair(fleet)
     set_stage(fleet, "switched")
-    # An ARP frame would wait for overlayd, with the guest's later frames behind it.
+    # An ARP frame would wait for overlayd.
     for guest, other in ((first, second), (second, first)):
         guest.run_shell(f"ip neighbor replace {other.ipv4} lladdr {other.mac} dev eth0")
     streams = [DatagramStream(first, second, 2000), DatagramStream(second, first, 2000)]
@@ -54,6 +58,45 @@ def test_open_lanes_lose_nothing_in_a_restart(fleet):
         host.start_daemon()
         assert_fast_path(host, "geneve")
     assert_clean(*streams)
+
+
+def test_aggregates_behind_a_punt_return_to_the_classifier(fleet):
+    first, second = (LinuxGuest(host) for host in fleet.create_hosts(2))
+    fleet.apply_inventory()
+    serialize_links(first, second)
+    host = first.host
+    adopt_host(host)
+    # The initial window then takes all the data, so that it waits in the relay as aggregates.
+    first.run_shell(f"ip neighbor replace {second.ipv4} lladdr {second.mac} dev eth0; "
+                    f"ip route add {second.ipv4} dev eth0 initcwnd 100")
+    second.run_shell(f"ip route add {first.ipv4} dev eth0 initrwnd 100")
+    stream = DatagramStream(first, second, 100)
+    with second.enter_namespace():
+        listener = socket.create_server((second.ipv4, 0))
+    with first.enter_namespace():
+        client = socket.create_connection(listener.getsockname(), 30)
+        punted = socket.socket(type=socket.SOCK_DGRAM)
+    data = os.urandom(60_000)
+
+    def count_slow_frames():
+        counters = host.get_status()["counters"]
+        return counters["sent_vxlan"] - counters["kernel_sent"]
+
+    with listener, client, punted, listener.accept()[0] as server:
+        wait_until(lambda: host.get_status()["counters"]["kernel_sent"] > 0, "the route is open")
+        # The stream has kept the lanes granted, and they stay so for a second.
+        assert_clean(stream)
+        start_count = count_slow_frames()
+        host.daemon.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, host.daemon.pid, os.WSTOPPED)
+        punted.sendto(bytes(2000), (second.ipv4, 9))
+        client.sendall(data)
+        host.daemon.send_signal(signal.SIGCONT)
+        server.settimeout(30)
+        assert server.makefile("rb").read(len(data)) == data
+        assert "TcpExtTCPOFOQueue" not in second.run_shell("nstat -as")
+        # The data has 42 segments.
+        assert 2 <= count_slow_frames() - start_count < 20
 
 
 def test_slow_handover_repeats_no_frame(fleet):

@@ -14,6 +14,7 @@ add_fault_test(sources 600 ARGUMENTS -k "forged_source and bypass-wire-switched"
 add_fault_test(gro 600 ARGUMENTS -k "gro_keeps and bypass-wire")
 add_fault_test(restart 600 ARGUMENTS -k "punt_during and bypass-wire-managed-sender")
 add_fault_test(slow_path_restart 600 ARGUMENTS -k "keeps_the_slow_path and bypass-wire-3-legacy")
+add_fault_test(stalled_segment 600 ARGUMENTS -k "small_segment and bypass-wire")
 
 foreach(variant bypass-wire bypass-offload bridged-wire bridged-offload)
   add_fault_test(${variant} 3600 CONFIGURATIONS Extended

@@ -294,6 +294,23 @@ TEST_F(KernelSenderTest, DeadPathLosesNoFrame) {
   expect_all_delivered();
 }
 
+TEST_F(KernelSenderTest, TcpWithoutCopiesDoesNotPostponeTheFenceOfADeadPath) {
+  open_route();
+  const uint16_t port = fleet.sent_datagrams.back().source_port;
+  fleet.get_link(0, 1).filter = [&](Datagram& datagram) { return datagram.source_port != port; };
+  const size_t received_count = receiver.received_frames.size();
+  for (const Time end = fleet.now() + 400ms; fleet.now() < end; fleet.advance(2ms)) {
+    for (datapath::TransmitLane& lane : tables->peers[0].lanes) {
+      lane.tcp_copy_time_ns = (fleet.now() + 1s).time_since_epoch().count();
+    }
+    classifier.send_frame(make_frame(0, 500, {.protocol = wire::kProtocolTcp}));
+    poll_relay(fleet, sender);
+  }
+  EXPECT_GT(receiver.received_frames.size(), received_count + 100);
+  EXPECT_LT(receiver.received_frames.size(), sent_frames.size());
+  EXPECT_TRUE(std::ranges::is_sorted(group_by_flow(receiver.received_frames).at(1000)));
+}
+
 TEST_F(KernelSenderTest, SilentMtuFallSignalsEveryLostFrame) {
   open_route(1400);
   fleet.get_link(0, 1).mtu = 1400;

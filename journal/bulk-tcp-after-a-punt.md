@@ -1,0 +1,49 @@
+# Bulk TCP after a punt
+
+## Problem
+
+`adopted-tcp-8-streams` fell from about 0.9 of kernel VXLAN's total to 0.56 to 0.73 on an idle machine, and its result followed the share of frames on the fast path: 99.9% gave 44 Gbit/s, and 98.7% gave 26.
+The first guess was noise, because one binary gave 0.74 and 1.06 on four cores within two minutes.
+
+A trace of the grants and of the relays' reads showed the cause. After one second, a busy peer's lanes spread over 15 ports, and each busy lane holds its frames for a round trip. That punts a few aggregates,
+which blocks their routes. The worker then took about 0.7 ms for each aggregate of 45 segments, while the guest was delayed by only 0.1 ms for each. So the relay stayed full for over a second in two of three runs.
+The bursts of one window also reset the count of lagging frames, so the drops never began. The slow path had become that slow when `overlayd` stopped sending UDP checksums, which ends segmentation offload.
+That last link is inferred from the commits, and was not measured.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Spread an adopted peer's lanes from the start | Not built. It helps this benchmark, but not after a stage change or a fragment, and each idle peer would test 15 paths |
+| Delay the guest for as long as the worker needs | Not built. The wait is a busy loop with softirqs disabled |
+| Drop aggregates earlier | Not built. It loses frames within capacity |
+| **The worker writes the aggregate back to the relay, and the classifier sends it on the blocked route** | Chosen |
+
+The worker puts the packet's ports and sequence number into the shared tables first, and the classifier replaces them with its result. A packet that the classifier refuses is segmented as before.
+
+The worker's scheduler gives each backlogged port equal time, and eight guests together send faster than it returns packets. So one poll returns packets for up to 3 ms, which empties one relay after the other.
+
+## Results
+
+`bench/compare --no-hugepages --only ours --case adopted-tcp-8-streams` on four cores of a loaded 32-vCPU AMD EPYC virtual machine, with the trace compiled in. The two sets were run 13 minutes apart, not alternately.
+
+| | Gbit/s | On the fast path | Batches that the sender read from its relays |
+|---|---|---|---|
+| Before | 20.7, 18.6, 12.1 | 100.0%, 99.3%, 98.2% | 29, 1,071, 1,736 |
+| After | 22.2, 22.6, 21.8, 21.2, 22.4 | 100.0% in each | 11 to 51 |
+
+## A dead path under bulk traffic
+
+A path with a frame that has no copy waited 2 s for its fence, and one bulk connection took the copies from every flow of its lane.
+
+- TCP and the other protocols now have separate budgets, and the others' is ten times as large. The ring has 4 MiB instead of 2, so that it holds their burst. The cost to large UDP frames was not measured.
+- A TCP packet without a copy postpones no fence. Its guest sends it again after about 200 ms, so waiting 2 s for the original saves nothing.
+
+With six connections of 400 Mbit/s, 64 UDP flows and half of the ports dead, on four loaded cores, the UDP flows waited under 1.5 s and lost nothing in 8 of 12 runs. Two runs waited 2 s, and two lost 1 and 19 datagrams.
+Several CPUs send on one path there, so the records have another order than the wire. The sender then cannot tell whether the frames around the last delivered one have arrived, and either waits or gives them up.
+That is the traced cause of waits in a run with logging, and the presumed one of the losses. One such run also had a frame without a record. The next step is to number a path's packets after the qdisc, in `overlay_queue`.
+
+## The receiver's overload rule
+
+A standing TCP backlog made the classifier drop all packets of its flow group, so UDP between the same VMs was lost, and it began after 1,536 frames, which a sender's finite backlog reaches.
+It now drops only TCP, and only after 100 ms. Other protocols are dropped once the socket is full, instead of half full.

@@ -1,0 +1,30 @@
+# Reorderings of the fast path
+
+Three were known without a cause: up to 24 datagrams on an emulated Linux 6.1, 1 of 242,640 on an overloaded machine, and 12 during a restart. The `fq` qdisc was a fourth.
+
+## A small packet overtook one in the VXLAN device
+
+The classifier decapsulates a small packet at the uplink only while its flow group has no admitted packet in the VXLAN device. But that count is reset after two periods, because a packet can be dropped on the way.
+If a CPU stalls for 100 ms with a packet in the device's GRO cell, the next small packet passes it. Only a later *punt* was guarded against.
+
+`gro_flush_timeout` on the VXLAN device stands in for the stall in `test_small_segment_does_not_overtake_one_that_stays_in_the_vxlan_device`. The old code reordered the two segments in one of three runs
+with wire-sized packets. In the others, GRO apparently did not hold the first. This fits the single reordering under overload, but that run could not be repeated.
+
+Dropping the late packet, as after a punt, would turn the reordering into a loss. Instead, a group whose period expires with a missing packet takes the stack for 2 s.
+
+## Linux 6.1 in QEMU
+
+QEMU61
+
+## The restart
+
+[restart-queues.md](restart-queues.md) describes a wrong last frame after a long silence of the receiver, which made the sender repeat frames. Whether the 12 reordered datagrams had that cause is not known.
+
+## `fq`
+
+`fq` takes a packet's hash as its flow only if the packet has no socket, or an unconnected one such as a TAP device's. `overlayd`'s sockets are connected, and so are those of a guest behind a veth pair.
+No helper detaches a packet from its socket at an egress, but a clone has none. `overlay_orphan` therefore sends a clone and discards the original. It is added only with `fq`, because it also ends the socket's backpressure.
+
+FQRESULT
+
+A fair qdisc below a shaper was not noticed at all, because only the root's kind was read. Now every qdisc of the NIC counts.
