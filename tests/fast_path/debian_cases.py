@@ -122,6 +122,8 @@ def test_fq_keeps_the_order_of_punted_frames(fleet):
     host.run_shell("tc qdisc add dev eth0 root handle 1: tbf rate 1mbit burst 3000 limit 1000000; "
                    "tc qdisc add dev eth0 parent 1:1 fq")
     adopt_host(host)
+    # It keeps the route open and the lanes granted.
+    stream = DatagramStream(first, second, 20)
     with second.enter_namespace():
         server = socket.socket(type=socket.SOCK_DGRAM)
     with first.enter_namespace():
@@ -130,16 +132,11 @@ def test_fq_keeps_the_order_of_punted_frames(fleet):
         server.bind((second.ipv4, 0))
         server.settimeout(30)
         client.connect(server.getsockname())
-
-        def is_sent_by_kernel():
-            start_count = host.get_status()["counters"].get("kernel_sent", 0)
-            client.send(b"probe")
-            server.recv(100)
-            return host.get_status()["counters"].get("kernel_sent", 0) > start_count
-
-        wait_until(is_sent_by_kernel, "the flow has a route", 60)
+        wait_until(lambda: host.get_status()["counters"]["kernel_sent"] > 0,
+                   "the route is open", 60)
         # The fragments are punted while the earlier datagrams wait in the qdisc.
         sizes = [1000] * 40 + [3000] + [1000] * 10
         for number, size in enumerate(sizes):
             client.send(bytes([number]) * size)
         assert [server.recv(4000)[0] for _ in sizes] == list(range(len(sizes)))
+    assert_clean(stream)
