@@ -129,9 +129,7 @@ class DeviceKeeper {
         return entry.first.starts_with(prefix) && send_local_device(connection, entry);
       });
     } else if (name == kStartRequest) {
-      std::erase_if(local_devices_, [](const auto& entry) {
-        return !entry.first.starts_with(kLocalDevicePrefix) && !entry.second.has_owner();
-      });
+      close_ownerless_queues();
     } else {
       moved_devices_.erase(name);
       local_devices_.erase(name);
@@ -189,6 +187,20 @@ class DeviceKeeper {
                                std::span(device.descriptors).first(device.descriptors.size() - 1));
   }
 
+  void close_ownerless_queues() {
+    std::erase_if(local_devices_, [](const auto& entry) {
+      return !entry.first.starts_with(kLocalDevicePrefix) && !entry.second.has_owner();
+    });
+  }
+
+  void follow_links() {
+    // After a hand-back, peers hold their frames until the Geneve port is unreachable.
+    if (!link_watch_.is_host_adopted()) {
+      close_ownerless_queues();
+    }
+    update_port_sets();
+  }
+
   bool is_empty() const {
     return moved_devices_.empty() && local_devices_.empty() && sessions_.empty();
   }
@@ -242,7 +254,7 @@ class DeviceKeeper {
 
   EventLoop loop_;
   LinkWatch link_watch_{loop_, io::tap::PersistentIsolation(/*has_owned_copy=*/true),
-                        [this] { update_port_sets(); }, [] {}};
+                        [this] { follow_links(); }, [] {}};
   EventLoop::Timer timer_{loop_, [this] { release_resources(); }};
   io::Poller::Watch watch_ = loop_.watch_descriptor(STDIN_FILENO, [this] { accept_request(); });
   io::TableBackup port_filter_backup_;
