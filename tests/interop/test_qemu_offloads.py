@@ -54,6 +54,17 @@ def wait_for_large_packets(guest, transfer):
     wait_until(has_large_mean_sizes, "the guest sends and receives large packets")
 
 
+def check_all_queues_are_used(lab, guest):
+    """The guest resets 100 connections, each of which is a flow in both directions."""
+    before = guest.read_counters()
+    lab.run_command("client", "/usr/bin/python3", "-c", "from socket import socket\n"
+                    "for port in range(100, 200): socket().connect_ex(('192.168.7.2', port))")
+    after = guest.read_counters()
+    for name in (f"{direction}_queue_{index}_packets"
+                 for direction in ("rx", "tx") for index in range(PAIR_COUNT)):
+        assert after[name] > before[name], name
+
+
 def check_segments(lab, guest, is_order_kept=True):
     counters = guest.read_counters()
     assert counters["InCsumErrors"] == lab.read_kernel_counter("client", "TcpInCsumErrors") == 0
@@ -81,12 +92,14 @@ def test_offloads_and_queues_through_a_handover_a_crash_and_a_migration(tmp_path
             wait_for_progress()
         lab.run_step(action="upgrade", hosts="h1", build="overlayd")
         wait_for_progress()
+        check_all_queues_are_used(lab, guest)
         check_segments(lab, guest)
 
         lab.run_step(action="kill", hosts="h1", duration_s=0)
         wait_for_progress()
         guest = migrate_guest(lab, tmp_path, guest, "h2", PAIR_COUNT)
         wait_for_progress()
+        check_all_queues_are_used(lab, guest)
         wait_for_large_packets(guest, transfers[0])
 
         lab.run_step(action="stage", stage="switched")
