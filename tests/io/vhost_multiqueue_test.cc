@@ -71,6 +71,7 @@ class VhostMultiqueueTest : public VhostPortTest {
   void expect_numbers_in_order(std::vector<uint32_t> numbers, uint32_t count) {
     while (!port_->enable_notifications()) {
       receive_numbers(numbers);
+      poller_.dispatch_events({});
     }
     std::vector<uint32_t> expected(count);
     std::iota(expected.begin(), expected.end(), 0);
@@ -182,6 +183,17 @@ TEST_F(VhostMultiqueueTest, FlowThatLeavesADisabledTransmitQueueKeepsItsFramesAn
   hand_over_port();
   transmit_numbers(0, 210, 100);
   expect_numbers_in_order(numbers, 310);
+}
+
+// QEMU 7.2 lets the guest continue before the backend has read these requests.
+TEST_F(VhostMultiqueueTest, FlowKeepsItsOrderWhileTheRequestsOfAChangeAreUnread) {
+  transmit_numbers(3, 0, 10);
+  for (uint32_t index = 0; index < kPairCount * vhost::kQueuesPerPair; ++index) {
+    guest_.send_request(Request::kSetRingEnable,
+                        get_object_bytes(vhost::RingState{index, index < 4 ? 1U : 0U}));
+  }
+  transmit_numbers(1, 10, 10);
+  expect_numbers_in_order({}, 20);
 }
 
 TEST_F(VhostMultiqueueTest, BusyTransmitQueueDoesNotStarveAnother) {

@@ -1,6 +1,7 @@
 #include "io/vhost/session.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/eventfd.h>
 
 #include <cstring>
@@ -216,6 +217,11 @@ Session::ReadResult Session::read_message() {
     }
     message_.insert(message_.end(), buffer.begin(), buffer.begin() + size);
   }
+}
+
+bool Session::has_unread_input() const {
+  pollfd entry = {.fd = connection_.get(), .events = POLLIN};
+  return ::poll(&entry, 1, 0) > 0;
 }
 
 void Session::handle_message() {

@@ -19,6 +19,8 @@ class Session {
   enum class ReadResult : uint8_t { kIncomplete, kComplete, kClosed };
   /// Reads toward the next message without blocking. Throws if its header is invalid.
   ReadResult read_message();
+  /// True if read_message() would find input. It takes a system call.
+  bool has_unread_input() const;
   /// Applies and answers a complete message. No Virtqueue may refer to the session meanwhile.
   /// Throws if the message is invalid. Call acknowledge_request() afterwards in either case.
   void handle_message();

@@ -12,6 +12,7 @@ size_t TransmitQueues::Entry::count_round_buffers() const {
 
 void TransmitQueues::create_queues(Session& session) {
   const uint32_t pair_count = session.get_queue_count() / kQueuesPerPair;
+  session_ = &session;
   entries_.reserve(pair_count);
   for (uint32_t step = 0; step < pair_count; ++step) {
     const uint32_t pair_index = session.has_pair_count_decreased() ? pair_count - 1 - step : step;
@@ -33,11 +34,23 @@ void TransmitQueues::destroy_queues() {
   entries_.clear();
 }
 
+void TransmitQueues::start_round() {
+  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+    entry->round_end_index = entry->queue.get_next_index() + entry->queue.count_pending();
+  }
+  // The front end has sent the requests of a change before the guest moves a flow, but need not
+  // have waited for their replies.
+  if (std::ranges::count_if(entries_, &Entry::count_round_buffers) > 1 &&
+      session_->has_unread_input()) {
+    for (Entry& entry : entries_) {
+      entry.round_end_index = entry.queue.get_next_index();
+    }
+  }
+}
+
 size_t TransmitQueues::read_round(std::span<wire::Bytes> frames) {
   if (std::ranges::none_of(entries_, &Entry::count_round_buffers)) {
-    for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
-      entry->round_end_index = entry->queue.get_next_index() + entry->queue.count_pending();
-    }
+    start_round();
   }
   frames = frames.first(std::min(frames.size(), datapath::kBatchSize));
   size_t count = 0;

@@ -55,10 +55,13 @@ class TransmitQueues {
     size_t count_round_buffers() const;
   };
 
+  /// Leaves the round empty if its direction may be outdated.
+  void start_round();
   size_t read_round(std::span<wire::Bytes> frames);
 
   QueueCounters& counters_;
   size_t max_frame_size_;
+  const Session* session_ = nullptr;
   TransmitBatch batch_;
   /// In the order of a round.
   std::vector<Entry> entries_;
