@@ -37,7 +37,7 @@ Carrying a large packet through the pipeline as one unit can therefore gain at m
 uplink, and it would touch the hold queues, the header log and the too-big signals. Offloads at the port
 come first.
 
-No speed change has been made yet. The plan, worst gap first: segment at the vhost-user port straight from
+[vhost-offloads.md](vhost-offloads.md) has what was built. The plan was, worst gap first: segment at the vhost-user port straight from
 guest memory, ending a batch at a packet's end so that no state remains; coalesce toward the guest, which
 needs `ctrl_guest_offloads=off`, since QEMU does not tell a backend when a guest turns offloads off; sum
 while copying, with wider vectors; then several queue pairs, with the receive queue chosen by flow hash.
