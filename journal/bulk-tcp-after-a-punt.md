@@ -23,6 +23,9 @@ The worker puts the packet's ports and sequence number into the shared tables fi
 
 The worker's scheduler gives each backlogged port equal time, and eight guests together send faster than it returns packets. So one poll returns packets for up to 3 ms, which empties one relay after the other.
 
+The first version reordered segments behind a veth pair with GRO, in 7 of 8 runs of an existing test. A packet from a TAP device has that device's socket, Linux leaves it on the last segment only,
+and GRO takes a packet with another socket for another flow. The classifier now sends a clone, which has none.
+
 ## Results
 
 `bench/compare --no-hugepages --only ours --case adopted-tcp-8-streams` on four cores of a loaded 32-vCPU AMD EPYC virtual machine, with the trace compiled in. The two sets were run 13 minutes apart, not alternately.

@@ -14,7 +14,19 @@ Dropping the late packet, as after a punt, would turn the reordering into a loss
 
 ## Linux 6.1 in QEMU
 
-QEMU61
+The test's links were veth pairs, which queue a packet on the sending CPU. Linux 6.1 leaves such a queue to `ksoftirqd`, so under emulation it can wait for milliseconds.
+
+| Run | Datagrams | Reordered |
+|---|---|---|
+| Kernel VXLAN | 13,868 | 0 |
+| Adopted, with stage changes and handovers | 12,360 | 35 |
+| Adopted, through the cutover, with receive packet steering to one CPU on each link | over 22,000 | 0 |
+
+Sniffers on each hop recorded the later part of that run, with 24 reordered datagrams. None was out of order at the sender's uplink, 12 were at the router, 8 more at the receiver's uplink, and the last 4 at the guest's port.
+So the links reorder. Kernel VXLAN is spared because one thread sends the whole flow, whereas here the worker and the guest take turns from different CPUs.
+The last 4 had presumably arrived on two CPUs, and so crossed two GRO cells. A NIC gives one path to one CPU, but a host whose uplink is a veth pair without steering has this fault.
+
+The test now steers each link to one CPU.
 
 ## The restart
 
@@ -25,6 +37,6 @@ QEMU61
 `fq` takes a packet's hash as its flow only if the packet has no socket, or an unconnected one such as a TAP device's. `overlayd`'s sockets are connected, and so are those of a guest behind a veth pair.
 No helper detaches a packet from its socket at an egress, but a clone has none. `overlay_orphan` therefore sends a clone and discards the original. It is added only with `fq`, because it also ends the socket's backpressure.
 
-FQRESULT
+On Linux 6.1, a fragmented datagram overtook 25 queued ones without the filter, and none with it.
 
 A fair qdisc below a shaper was not noticed at all, because only the root's kind was read. Now every qdisc of the NIC counts.

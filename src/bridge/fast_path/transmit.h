@@ -120,6 +120,12 @@ inline int send_returned_packet(__sk_buff* skb, State& state, uint32_t slot_inde
   if (route == nullptr) {
     return kContinue;
   }
+  // Segmentation would leave the relay's socket on the last segment only, and GRO behind a veth
+  // pair would let that overtake the others. A clone has no socket.
+  if (skb->sk != nullptr) {
+    call_helper<BPF_FUNC_clone_redirect>(skb, skb->ifindex, uint64_t{BPF_F_INGRESS});
+    return kDrop;
+  }
   uint64_t& returned_packet = get_source(*tables, load_shared(route->state)).returned_packet;
   uint64_t identifier = 0;
   load_bytes(skb,

@@ -17,6 +17,8 @@ constexpr uint32_t kWaitLagFrameCount = 2 * kWindowFrameCount;
 /// About the largest window of a TCP connection.
 constexpr uint32_t kTcpLagFrameCount = 4096;
 constexpr uint32_t kMaxLagFrameCount = 32768;
+/// Many windows of TCP aggregates. A time would also pass while the worker has no CPU.
+constexpr uint32_t kMaxReturnedPacketCount = 2048;
 /// The worker renews the pressure after each read, so none applies while it does not run.
 constexpr protocol::Duration kPressureLifetime = 2ms;
 /// If the relay is not empty after this time, other frames fill it, and the guest is left alone for
@@ -123,12 +125,10 @@ void KernelSource::limit_followers(protocol::Time now) {
                       : lagging_frame_count_ >= kWaitLagFrameCount ? Pressure::kWait
                                                                    : Pressure::kNone;
   // Each step lasts until the relay is empty.
-  pressure =
-      std::max({pressure, pressure_, has_returned_packets_ ? Pressure::kWait : Pressure::kNone});
-  if (pressure_ == Pressure::kWait && has_returned_packets_ &&
-      now - pressure_start_ > kMaxPressureDuration) {
-    pressure = std::max(pressure, Pressure::kDropTcp);
-  }
+  pressure = std::max({pressure, pressure_,
+                       returned_packet_count_ >= kMaxReturnedPacketCount ? Pressure::kDropTcp
+                       : returned_packet_count_ != 0                     ? Pressure::kWait
+                                                                         : Pressure::kNone});
   pressure_start_ = pressure != pressure_ ? now : pressure_start_;
   if (pressure != Pressure::kNone && now - pressure_start_ > kMaxPressureDuration) {
     next_pressure_time_ = now + kPressurePause;
@@ -155,7 +155,7 @@ bool KernelSource::return_aggregate(wire::Bytes aggregate, protocol::Time now) {
   const std::atomic_ref state(entry_.returned_packet);
   state = identifier;
   port_.device->return_aggregate();
-  // The classifier has run within that write, unless the relay has receive packet steering.
+  // The classifier has run within that write, unless Linux has deferred the CPU's backlog.
   state.compare_exchange_strong(identifier, kReturnRefused);
   while (state == kReturnClaimed) {
   }
@@ -163,13 +163,13 @@ bool KernelSource::return_aggregate(wire::Bytes aggregate, protocol::Time now) {
     return false;
   }
   port_.device->pop_aggregate();
-  has_returned_packets_ = true;
+  ++returned_packet_count_;
   limit_followers(now);
   return true;
 }
 
 void KernelSource::on_relay_empty() {
-  has_returned_packets_ = false;
+  returned_packet_count_ = 0;
   window_frame_count_ = lagging_frame_count_ = 0;
   follower_count_ = load_shared(entry_.follower_count);
   if (pressure_ != Pressure::kNone) {

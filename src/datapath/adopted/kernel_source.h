@@ -75,7 +75,7 @@ class KernelSource {
   /// The frames of the consecutive windows in which the relay's backlog has not shrunk.
   uint32_t lagging_frame_count_ = 0;
   /// Since the relay was last empty.
-  bool has_returned_packets_ = false;
+  uint32_t returned_packet_count_ = 0;
   Pressure pressure_ = Pressure::kNone;
   protocol::Time pressure_start_ = protocol::kDistantPast;
   protocol::Time next_pressure_time_ = protocol::kDistantPast;
