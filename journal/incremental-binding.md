@@ -47,6 +47,12 @@ Most of these showed only in a profile or a trace after the binder was fixed.
 
 A new port needs the RTNL lock, so its delay follows the other holders. In a run with 30 networks beside other tests, the median was 52 ms and the worst 220 ms.
 
+With 1,000 networks, on an idle machine at 3ed9c438, one run idled at 2.1% instead of 117%. A new port took 96 ms at the median, 153 ms at worst and 56 ms of CPU, and a remote `vm add` 14 ms of CPU.
+Both goals are missed, and a change still costs about three times what it does with 100 networks. That run has no profile, so the costs under "Still in the way" are found by reading.
+Since then the verification no longer reads the links that are up, which were about a quarter of the idle samples with 30 networks.
+
+That `take-over` took 123 s with 7 s of CPU, close to the 120 s that its request to `overlayd` was allowed. The limit is now 15 minutes. An RCU grace period takes 30 ms on that machine, which is the likely cause.
+
 ## The hand-back is as slow as before
 
 It takes 0.25 to 0.45 s for each network. A trace shows 98% of that in `bpf()`: `BPF_PROG_DETACH` on a tcx hook waits for an RCU grace period, 33 ms here, while it holds the RTNL lock.
@@ -58,5 +64,6 @@ The kernel has the traffic before this begins, so the fix was to the timeout: th
 - The control thread waits for the RTNL lock while it binds a real change, and while it creates a relay. The admin socket waits with it, and the bypass lapses if that takes over 0.25 s.
   A thread that reads the filter notifications and ends the bypass of single ports would remove the lapse.
 - A change of a port's VM still rebuilds the workers' directory of all slots, and every pass walks the slots and the groups' states in memory.
+- Each second the control thread still parses `adoption.json`, which has every bridge's name, and walks all links and ports in memory. A table update walks all ports and VMs.
 - The device keeper saves the whole nftables table after each change of it.
 - With FRR's single VXLAN device, all networks share one bridge, and so one group.

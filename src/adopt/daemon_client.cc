@@ -15,7 +15,9 @@ namespace {
 constexpr auto kStatusTimeout = std::chrono::seconds(10);
 constexpr auto kRestartTimeout = std::chrono::seconds(10);
 constexpr auto kPollInterval = std::chrono::milliseconds(10);
-constexpr auto kBindTimeout = std::chrono::seconds(120);
+constexpr auto kEchoTimeout = std::chrono::seconds(120);
+/// Linux can take 0.12 s to attach the devices of one network, and a host can have 4,000.
+constexpr auto kBindTimeout = std::chrono::minutes(15);
 
 nlohmann::json request_status(daemon::AdminChannel& channel) {
   daemon::admin::Request request;
@@ -94,7 +96,7 @@ std::set<uint32_t> LiveDaemon::find_silent_peers(const std::set<uint32_t>& peers
                                                  bool accepts_any_format) {
   daemon::admin::Request request;
   request.mutable_echo()->mutable_peer_addresses()->Assign(peers.begin(), peers.end());
-  const daemon::admin::Response response = channel.call_daemon(request, kBindTimeout);
+  const daemon::admin::Response response = channel.call_daemon(request, kEchoTimeout);
   if (!response.error().empty()) {
     throw RefusalError("overlayd cannot test its peers; reload it first: " + response.error());
   }
