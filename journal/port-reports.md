@@ -75,7 +75,11 @@ With incremental binding, on four CPUs of a machine with a load average near 100
 | libvirt | 23 and 26 ms | 452 and 423 ms | 16 of 200 | 104 ms |
 | First frame | 28 and 24 ms | 296 and 126 ms | 5 of 200 | 46 ms |
 
-So the tail is the lock, which all fleets on that machine shared. How much of it is this fleet's own use is not known.
+That suggested that an idle machine would meet the goal. **It does not.** On an idle AMD EPYC with 32 virtual CPUs, three runs with libvirt's evidence had
+a median of 183 to 195 ms and a p99 of 314 to 324 ms. An RCU grace period takes about 30 ms there, so the median is about six of them.
+
+They were not traced. The candidates are the port's two tcx attachments, the relay's one, the changes of both devices' `txqueuelen`, and closing the previous
+VM's relay. The next step is to take them out of the path: keep a few relays attached in advance, and close old ones on another thread.
 
 ## Wrong guesses
 
