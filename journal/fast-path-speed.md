@@ -83,4 +83,6 @@ The gains are estimates from the shares above, applied to the idle machine's rat
 | Give the mirror's chains no hooks while the originals exist, or let the classifier do the work of `forward` and the fragment masks. The first needs an answer for the time between a flush and the keeper's reaction | Firewall: 0.84 to 0.89, or to 0.97 without any chain |
 | Move the periodic ethtool request and link dump off the control thread. The query of tcx programs needs the RTNL lock too, and must stay | None on an idle host. Fewer lapses of the bypass on one that creates many devices |
 
+The second change is made: see [the userspace pipeline](userspace-pipeline.md).
+
 All of these together give about 1.2 for 400 peers and 1.4 for one. `adopted-tcp-firewall` and `adopted-tcp-wire` were not profiled.

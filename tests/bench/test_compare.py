@@ -35,6 +35,26 @@ def test_report_has_a_row_with_both_rates(tmp_path, selection, case, peer):
     assert row["ratio"] == pytest.approx(row["ours_fps_per_core"] / row["peer_fps_per_core"])
 
 
+def test_userspace_table_has_every_side(tmp_path):
+    report_path = tmp_path / "report.json"
+    result = run_compare("--userspace-table", "--case", "vhost-64", "--case",
+                         "vhost-64-loss-repair", "--baseline", os.environ["OVERLAY_BIN_DIRECTORY"],
+                         "--repeats", "1", "--seconds", "0.2", "--report", report_path)
+    assert result.returncode == 0, result.stdout + result.stderr
+    rows = json.loads(report_path.read_text())["rows"]
+    assert [list(row["other_runs"]) for row in rows] == [["baseline"], []]
+    assert "| `vhost-64-loss-repair` | " in result.stdout
+
+
+def test_run_that_evicts_copies_fails(monkeypatch):
+    monkeypatch.syspath_prepend(COMPARE.parent)
+    monkeypatch.syspath_prepend(COMPARE.parents[1] / "lab" / "runner")
+    from overlay_bench.frame_rate import LabError, check_copies
+    check_copies({"total_delivered": 5})
+    with pytest.raises(LabError, match="evicted 7 unacknowledged copies"):
+        check_copies({"total_copies_evicted": 7})
+
+
 def test_failed_run_gives_no_rate_and_a_failure_status(tmp_path):
     report_path = tmp_path / "report.json"
     result = run_compare("--quick", "--only", "peer", "--ovs-setting", "no/such-command",
