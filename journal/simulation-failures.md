@@ -30,7 +30,7 @@ The first guess, that the route which had last answered was the dead one, was po
 |---|---|---|
 | 82007025, 85021227, 85041918 | A backlog stayed at its smallest window. The base round trip carried the name of the newest route, not of the one on which it was measured, so a longer route looked like a queue. A window under 16 frames also could not grow by a sixteenth | Each sample keeps its route, and the growth is rounded up |
 | 85000685 | Replies that had waited for a paused worker counted as congestion, and a request was repeated only after 0.9 s | The pause is subtracted |
-| 86014569 | A restarted sender's fence named a late frame of its predecessor, so it took some of its own for delivered. Its fast clock had also fenced after 109 ms | A marker's report on such a frame sets the ring's base, and the fence waits 1% longer |
+| 86014569 | A restarted sender's fence named a late frame of its predecessor, so it took some of its own for delivered. | A marker's report on such a frame sets the ring's base |
 | 84005923 | The checker. A frame that a path had dropped for its size reached its host within the allowance of a signal, but a signal's clock does not stop for the receiving guest's stall | The last hop is judged as a frame's |
 | 85021916 | The checker. A gap waits 1.25 round trips on a distant pair, as documented, but the rule knew only 500 ms | The rule has the documented timeout |
 

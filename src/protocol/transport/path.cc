@@ -368,9 +368,8 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
   }
   // What a fence discards has therefore taken kPathTimeout longer than the request.
   // Without a better path, a slow one is given the time to answer, but not the copies' lifetime.
-  // It gets that whole time, even if this host's clock is 1% fast.
   const Duration timeout =
-      kPathTimeout * 101 / 100 +
+      kPathTimeout +
       (demand.has_replacement ? Duration{} : std::min(2 * round_trip_, kSilenceDuration));
   const Time harmless_at =
       is_repeatable_ ? kDistantPast : std::min(get_loss_time(), last_sent_ + kSilenceDuration);
