@@ -40,3 +40,9 @@ No helper detaches a packet from its socket at an egress, but a clone has none. 
 On Linux 6.1, a fragmented datagram overtook 25 queued ones without the filter, and none with it.
 
 A fair qdisc below a shaper was not noticed at all, because only the root's kind was read. Now every qdisc of the NIC counts.
+
+## Still open
+
+`test_restart_keeps_the_slow_path` once reordered 6 of 5,616 broadcasts on a machine at load 100, while both hosts released a backlog of 5 s. No other frames had passed through the receivers' workers.
+The suspected cause is not confirmed. A frame that a worker writes to a relay crosses the CPU's backlog before it reaches the VXLAN device. If that backlog is long and the worker then moves to another CPU, its next frames overtake.
+The next step is a count of those frames for each CPU, for which a worker waits after it has moved.

@@ -19,8 +19,9 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::milliseconds kReplyCheckInterval = 100ms;
 constexpr int kMaxReplyCheckCount = 20;
-/// No uplink can bind its ports until a keeper that waits for the RTNL lock has answered.
-constexpr int kMaxSocketReplyCheckCount = 600;
+/// No tunnel port and no relay can be opened until a keeper that waits for the RTNL lock has
+/// answered.
+constexpr int kMaxQueueReplyCheckCount = 600;
 /// How many checks in a row must find the keeper silent: those of a request, and of a heartbeat.
 constexpr int kSilentReplyCheckCount = 10;
 constexpr int kSilentHeartbeatCheckCount = 2;
@@ -173,10 +174,10 @@ void DescriptorStoreClient::announce_start() const {
 NamedDevices DescriptorStoreClient::fetch_devices(std::string_view request) const {
   NamedDevices devices;
   const common::FileDescriptor connection = send_request(request);
-  const int max_check_count =
-      request == kFetchSocketsRequest && find_keeper_pid(runtime_directory_) != 0
-          ? kMaxSocketReplyCheckCount
-          : kMaxReplyCheckCount;
+  const int max_check_count = (request == kFetchSocketsRequest || request == kFetchRelaysRequest) &&
+                                      find_keeper_pid(runtime_directory_) != 0
+                                  ? kMaxQueueReplyCheckCount
+                                  : kMaxReplyCheckCount;
   while (connection && wait_for_reply(connection.get(), max_check_count)) {
     KeeperMessage message = receive_keeper_message(connection.get());
     if (message.name.empty()) {
