@@ -43,6 +43,7 @@ A fair qdisc below a shaper was not noticed at all, because only the root's kind
 
 ## Still open
 
-`test_restart_keeps_the_slow_path` once reordered 6 of 5,616 broadcasts on a machine at load 100, while both hosts released a backlog of 5 s. No other frames had passed through the receivers' workers.
-The suspected cause is not confirmed. A frame that a worker writes to a relay crosses the CPU's backlog before it reaches the VXLAN device. If that backlog is long and the worker then moves to another CPU, its next frames overtake.
-The next step is a count of those frames for each CPU, for which a worker waits after it has moved.
+`test_restart_keeps_the_slow_path` reordered broadcasts in 2 of 11 runs on a machine at load 100: 6 in one, and 36 consecutive ones of one flow in the other. Nothing was lost.
+Each time a sender was releasing a backlog of 2 to 5 s, and one later frame may have overtaken them all. Only broadcasts had passed through the receivers' workers, so the cause can be there or in the release of held broadcasts.
+The first guess was a worker that changes its CPU while its writes to a relay wait in the old CPU's backlog. But each write runs that backlog, so 36 frames are too many for it.
+The next step is a sniffer on the sender's uplink and on the receiver's relay in that test.

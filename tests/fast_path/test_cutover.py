@@ -71,32 +71,34 @@ def test_aggregates_behind_a_punt_return_to_the_classifier(fleet):
                     f"ip route add {second.ipv4} dev eth0 initcwnd 100")
     second.run_shell(f"ip route add {first.ipv4} dev eth0 initrwnd 100")
     stream = DatagramStream(first, second, 100)
-    with second.enter_namespace():
-        listener = socket.create_server((second.ipv4, 0))
-    with first.enter_namespace():
-        client = socket.create_connection(listener.getsockname(), 30)
-        punted = socket.socket(type=socket.SOCK_DGRAM)
     data = os.urandom(60_000)
 
     def count_slow_frames():
         counters = host.get_status()["counters"]
         return counters["sent_vxlan"] - counters["kernel_sent"]
 
-    with listener, client, punted, listener.accept()[0] as server:
-        wait_until(lambda: host.get_status()["counters"]["kernel_sent"] > 0, "the route is open")
-        # The stream has kept the lanes granted, and they stay so for a second.
-        assert_clean(stream)
-        start_count = count_slow_frames()
-        host.daemon.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, host.daemon.pid, os.WSTOPPED)
-        punted.sendto(bytes(2000), (second.ipv4, 9))
-        client.sendall(data)
-        host.daemon.send_signal(signal.SIGCONT)
-        server.settimeout(30)
-        assert server.makefile("rb").read(len(data)) == data
-        assert "TcpExtTCPOFOQueue" not in second.run_shell("nstat -as")
-        # The data has 42 segments.
-        assert 2 <= count_slow_frames() - start_count < 20
+    def send_data_behind_a_punt():
+        """Returns false if the worker has sent the 42 segments, as it does while it holds a frame
+        for the peer."""
+        with second.enter_namespace():
+            listener = socket.create_server((second.ipv4, 0))
+        with first.enter_namespace():
+            client = socket.create_connection(listener.getsockname(), 30)
+            punted = socket.socket(type=socket.SOCK_DGRAM)
+        with listener, client, punted, listener.accept()[0] as server:
+            start_count = count_slow_frames()
+            host.daemon.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, host.daemon.pid, os.WSTOPPED)
+            punted.sendto(bytes(2000), (second.ipv4, 9))
+            client.sendall(data)
+            host.daemon.send_signal(signal.SIGCONT)
+            server.settimeout(30)
+            assert server.makefile("rb").read(len(data)) == data
+            assert "TcpExtTCPOFOQueue" not in second.run_shell("nstat -as")
+            return 2 <= count_slow_frames() - start_count < 20
+
+    wait_until(send_data_behind_a_punt, "the classifier has sent the aggregates", 60)
+    assert_clean(stream)
 
 
 def test_slow_handover_repeats_no_frame(fleet):

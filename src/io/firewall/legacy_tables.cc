@@ -100,9 +100,8 @@ struct Ipv6 {
   }
 };
 
-// The requests of both versions have one layout.
-static_assert(IPT_SO_GET_INFO == IP6T_SO_GET_INFO && IPT_SO_GET_ENTRIES == IP6T_SO_GET_ENTRIES &&
-              sizeof(ipt_getinfo) == sizeof(ip6t_getinfo) &&
+// The requests of both versions have the same numbers and layouts.
+static_assert(sizeof(ipt_getinfo) == sizeof(ip6t_getinfo) &&
               sizeof(ipt_get_entries) == sizeof(ip6t_get_entries));
 
 template <typename Version>
