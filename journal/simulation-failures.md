@@ -76,4 +76,8 @@ With `--fast-path --exclude-faults mtu,mtu-dip`, three of the seeds up to 4,000 
 | 1031 | A frame arrives twice | Its path took 3 s, and the receiver restarted before the fence, so the count was unknown. Probably the frame had overtaken the reported one in a kernel. Giving up the first millisecond behind every such report would lose frames in ordinary restarts |
 | 1518 | A too-big event for a delivered frame | The path's delay rose by 180 ms, probably between the frame and a marker that had overtaken it in the sender's kernel |
 
+Those seeds, 1043 and 87047851 shifted at commit b495ca99, so the expected failures now search for their violation. With `--fast-path --faults stage,restart-in-flight,delay`,
+three of the first 1,400 seeds then failed: 305 repeats a frame, 914 loses one, and 1379 gives a false event. They are not traced.
+With `--check-resend --faults mtu-dip,move,finalize,stage,partition`, seed 649 loses a frame outside a move, which is not traced either.
+
 A frame that a brief fall of the MTU drops gets no signal on the fast path, because a classifier keeps no receipts. `simulation_open_fast_path_mtu_dip` shows that.

@@ -42,7 +42,7 @@ To see what the setting hides, the review ran most of them without it.
 | `simulation_open_late_signal`, `open_timeout_between_partitions`, `open_adoption_delay` | **Missing** | The bugs are not fixed, and their seeds now pass. `adoption_beside_filter` does not reach the third |
 | `simulation_open_paused_receiver`, `open_signal_after_worker_change`, `open_closed_format` | Same | Each has a unit test in its place |
 | `simulation_open_stacked_faults`, `open_late_beside_filter` | Stricter | They must pass now |
-| `simulation_open_outage_loss` | **Looser**; restored later | The review first called it stricter, which was wrong. `--require-resend` had been removed, so the excuses for a receiver's reboot and a gap's timeout always applied, and the replacement ran 300 seeds instead of up to 5,000. The option is back: `simulation_outage_loss_at_reboot` is the old test with only reboots and partitions, and `simulation_required_resend` must pass without reboots. The `Extended` tests `all_faults_resend_*` run 5,000 seeds with and without `loss_repair`, of which [one fails](bugs/double-move-drops-fenced-frames.md). `required_resend_by_default` runs 5,000 without it. With it, seed 4606 needs the documented timeout of a gap, so that combination is no promise |
+| `simulation_open_outage_loss` | **Looser**; restored later | The review first called it stricter, which was wrong. `--require-resend` had been removed, so the excuses for a receiver's reboot and a gap's timeout always applied, and the replacement ran 300 seeds instead of up to 5,000. The option is back: `simulation_outage_loss_at_reboot` is the old test with only reboots and partitions, and `simulation_required_resend` must pass without reboots. The `Extended` tests `all_faults_resend` and `all_faults_resend_by_default` run 5,000 seeds with and without `loss_repair`. The former has found [an open bug](bugs/double-move-drops-fenced-frames.md). `required_resend_by_default` runs 5,000 without it. With it, seed 4606 needs the documented timeout of a gap, so that combination is no promise |
 | `simulation_without_arrival-order`, `without_lease-from-request` | Same | They also disable `late-frames`, which alone prevents the mismatch |
 | Simulation: fence triggers, size checker | Stricter; same | The triggers waited for a message that was never sent. The 12 bytes count only with the setting |
 | lab/rule: `may_wait_behind_gap`; `ReceiversLaterCrash...` | Stricter | An excuse for every frame now needs a number and a preceding fault |

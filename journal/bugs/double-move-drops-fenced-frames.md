@@ -9,4 +9,4 @@ Kernel VXLAN would have lost the frame in the outage.
 
 **Next step:** the new host would have to pull such frames in a further round, before it sends the lane's later ones.
 
-**Test:** `simulation_open_double_move_loss`, an expected failure.
+**Test:** `simulation_open_double_move_loss`, an expected failure. The traced seed, 1043 at commit d65ec8f6, has shifted. The test searches for any loss in a move under those faults, and the seed that it finds (1913) is not traced.

@@ -82,11 +82,10 @@ add_simulation_test(outage_loss_at_reboot --require-resend --expect "P6 lost" --
 add_extended_simulation_test(required_resend_by_default
   --count 5000 --require-resend --loss-repair 0 --exclude-faults ${reboot_faults})
 add_extended_simulation_test(all_faults_resend_by_default --count 5000 --check-resend --loss-repair 0)
-# With loss_repair, seed 1043 is an expected failure: journal/bugs/double-move-drops-fenced-frames.md.
-add_extended_simulation_test(all_faults_resend_before_1043 --count 1042 --check-resend)
-add_extended_simulation_test(open_double_move_loss --seed 1043 --check-resend
-  --expect "P6 lost in a move")
-add_extended_simulation_test(all_faults_resend_after_1043 --seed 1044 --count 3957 --check-resend)
+add_extended_simulation_test(all_faults_resend --count 5000 --check-resend)
+# An expected failure: journal/bugs/double-move-drops-fenced-frames.md.
+add_extended_simulation_test(open_double_move_loss --expect "P6 lost in a move" --count 20000
+  --check-resend --faults mtu-dip,move,finalize,stage,partition)
 # The end of a run adopts the unmanaged hosts, while a filter may still drop their VXLAN.
 add_simulation_test(adoption_beside_filter --count 300 --faults filter)
 
@@ -149,13 +148,15 @@ add_safeguard_test(removal-release "P3 reordered" --faults move,remove,re-add,pa
 # The same seeds must pass with that safeguard, or its absence would not be the cause.
 add_extended_simulation_test(with_removal-release --count 5000 --faults move,remove,re-add,pause)
 # Expected failures: journal/simulation-failures.md. Any change of the protocol can shift a seed.
-foreach(seed 87014396 87039341 87041832 87047851)
+foreach(seed 87014396 87039341 87041832)
   add_extended_simulation_test(open_delay_${seed} --seed ${seed} --expect "P7 uncontained delay")
 endforeach()
-add_extended_simulation_test(open_fast_path_repeat --seed 1031 --expect "P6 duplicated"
-  --fast-path --exclude-faults mtu,mtu-dip)
-add_extended_simulation_test(open_fast_path_event --seed 1518 --expect "P5 false suspicion"
-  --fast-path --exclude-faults mtu,mtu-dip)
+add_extended_simulation_test(open_fast_path_repeat --expect "P6 duplicated" --count 20000
+  --fast-path --faults stage,restart-in-flight,delay)
+add_extended_simulation_test(open_fast_path_loss --expect "P6 lost" --count 20000
+  --fast-path --faults stage,restart-in-flight,delay)
+add_extended_simulation_test(open_fast_path_event --expect "P5 false suspicion" --count 20000
+  --fast-path --faults stage,restart-in-flight,delay)
 add_extended_simulation_test(open_fast_path_mtu_dip --expect "P5 silent" --count 5000
   --fast-path --faults mtu-dip)
 add_simulation_test(default_resend_without_lane-pause --disable lane-pause --expect "P6 lost"
