@@ -81,6 +81,9 @@ inline Verdict FrameSteps::judge_frame(const EndpointRules& peer, wire::Bytes fr
       return table != nullptr &&
              policy::handle_unknown_reply(*table, FrameReader{frame}, packet, -1);
     }
+    bool is_learning() const {
+      return table != nullptr && load_word(table->tracking_state) == kLearning;
+    }
     Packet parse_quoted_packet() const { return policy::parse_quoted_packet(frame, packet); }
   } steps = {*this, frame, packet};
   return judge_received_packet(steps, rules.get_header(), peer, vm, packet);

@@ -6,6 +6,7 @@
 //   bool may_open_connection(Service)                 for the local VM
 //   Phase update_connection(ConnectionKey, Transitions)
 //   bool handle_unknown_reply()                       see unknown_replies.h
+//   bool is_learning()                                the table's state is kLearning
 //   const Packet& parse_quoted_packet()               for an ICMP error
 //
 // The classifier makes them functions of their own, which the verifier then checks only once.
@@ -106,7 +107,9 @@ OVERLAY_POLICY_STEP Verdict judge_by_connection(Steps& steps, const RulesHeader&
     }
   }
   // Otherwise the VM's answer would open a flow, which would outlast the removal of this rule.
-  if (packet.kind == PacketKind::kDatagram && (verdict.is_allowed || header.is_audited != 0) &&
+  // An audit delivers denied datagrams too. Its first ones can be replies of an untracked flow.
+  if (packet.kind == PacketKind::kDatagram &&
+      (verdict.is_allowed || (header.is_audited != 0 && !steps.is_learning())) &&
       steps.may_open_connection(get_reverse_service(packet))) {
     steps.update_connection(key, tabulate_transitions(Event::kAcceptedDatagram));
   }

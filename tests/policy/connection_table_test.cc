@@ -17,8 +17,9 @@ using namespace policy;
 using namespace std::chrono_literals;
 
 /// VM 0 may open any connection, and may be reached on port 80.
-policy::Policy make_policy() {
+policy::Policy make_policy(bool is_audited = false) {
   schema::Network network;
+  network.set_audit(is_audited);
   network.set_stateful(true);
   network.set_default_deny(true);
   network.add_rules()->set_source_tag(1);
@@ -65,7 +66,7 @@ class Connections : public ::testing::Test {
     return count;
   }
 
-  const Policy policy = make_policy();
+  Policy policy = make_policy();
   const EndpointRules vm = policy.match_tags(std::array<uint32_t, 1>{1});
   const EndpointRules peer = policy.match_tags({});
   std::unique_ptr<ConnectionTable> table = std::make_unique<ConnectionTable>();
@@ -132,6 +133,21 @@ TEST_F(Connections, WhileItLearnsOnlyRepliesThatAGuestCanIgnorePass) {
   EXPECT_FALSE(receive_packet(udp.reverse()));
   table->tracking_state = kTracked;
   EXPECT_FALSE(receive_packet(tcp.reverse()));
+}
+
+TEST_F(Connections, AnAuditLearnsAnOlderFlowWhoseReplyComesFirst) {
+  policy = make_policy(/*is_audited=*/true);
+  const Flow denied = make_flow(1, wire::kProtocolUdp);
+  table->tracking_state = kLearning;
+  receive_packet(udp.reverse());
+  send_packet(udp);
+  table->tracking_state = kTracked;
+  receive_packet(denied.reverse());
+  send_packet(denied);
+
+  policy = make_policy();
+  EXPECT_TRUE(receive_packet(udp.reverse()));
+  EXPECT_FALSE(receive_packet(denied.reverse()));
 }
 
 TEST_F(Connections, AnUnknownSegmentCausesOneProbeWithoutItsPayload) {

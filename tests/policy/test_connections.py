@@ -1,6 +1,7 @@
 """Stateful networks between Linux guests, on adopted and on `tap` ports."""
 
 import contextlib
+import select
 import signal
 import socket
 import struct
@@ -262,3 +263,31 @@ def test_connections_of_tap_ports_outlast_restarts(fleet):
     assert [path.name.split("-")[:2] for path in directory.iterdir()] == [
         ["100", parse_mac(macs[0]).hex()]
     ]
+
+
+@pytest.mark.xfail(
+    reason="an audit takes the first sender of an older, idle flow for its opener",
+    strict=True,
+    raises=AssertionError,
+)
+def test_end_of_an_audit_keeps_an_older_flow_whose_reply_came_first(fleet):
+    client, server, _ = create_guests(fleet)
+    requester = open_socket(client, server.ipv4, socket.SOCK_DGRAM)
+    responder = open_socket(server, server.ipv4, socket.SOCK_DGRAM)
+    responder.bind((server.ipv4, UDP_PORT))
+    requester.connect((server.ipv4, UDP_PORT))
+
+    def send_request():
+        requester.send(b"request")
+        return responder.recvfrom(100)[1]
+
+    origin = send_request()
+    fleet.adopt_hosts()
+    wait_for_enforcement(server, client)
+    fleet.run_overlayctl("network", "set", "vni-100", "--audit=true", "--wait")
+    responder.sendto(b"reply", origin)
+    requester.recv(100)
+    send_request()
+    fleet.run_overlayctl("network", "set", "vni-100", "--audit=false", "--wait")
+    responder.sendto(b"reply", send_request())
+    assert select.select([requester], [], [], 3)[0] == [requester]

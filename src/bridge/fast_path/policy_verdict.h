@@ -216,6 +216,14 @@ using overlay::bridge::bpf::RuleScratch;
                               SkbReader{skb}, work->packet, get_outer_tag(skb));
 }
 
+[[gnu::noinline]] int overlay_is_learning(const RuleScratch* work) {
+  using namespace overlay::policy;
+  using namespace overlay::bridge::bpf;
+  PolicyBlock* block = work != nullptr ? find_block(work->table_block) : nullptr;
+  return block != nullptr &&
+         load_word(reinterpret_cast<ConnectionTable*>(block)->tracking_state) == kLearning;
+}
+
 /// Fills the fields of `work` that follow from the directory's `entry` and from `work->vm_mac`.
 /// Returns 0 if that VM is not published.
 [[gnu::noinline]] int overlay_load_vm(PolicyBlock* block, RuleScratch* work, uint64_t entry) {
@@ -306,6 +314,7 @@ struct SkbSteps {
     }
   }
   bool handle_unknown_reply() const { return overlay_handle_unknown(skb, &work) != 0; }
+  bool is_learning() const { return overlay_is_learning(&work) != 0; }
   const policy::Packet& parse_quoted_packet() const {
     locate_quoted_packet(work.packet, work.quoted_packet);
     overlay_parse_ip(skb, &work.quoted_packet, /*is_quoted=*/1);
