@@ -20,6 +20,8 @@
 #include "bridge/port_binder.h"
 #include "common/file.h"
 #include "common/system_error.h"
+#include "common/unix_socket.h"
+#include "daemon/handover/keeper_protocol.h"
 #include "io/bridge_tracking.h"
 #include "io/fragment_masks.h"
 #include "wire/udp_port.h"
@@ -163,6 +165,7 @@ class Adoption {
     check_problems(problems);
     const bool is_owned_by_daemon = steering_ && steering_->get_owner() == bridge::kOwnerDaemon;
     const bool was_adopted = is_owned_by_daemon || view_.is_managed;
+    close_kept_sockets();
     options_.set_managed(false);
     std::optional<OwnerChangeResult> result;
     if (steering_ && is_owned_by_daemon) {
@@ -187,6 +190,19 @@ class Adoption {
   }
 
  private:
+  /// While overlayd is down, its device keeper holds its sockets. Peers would hold their frames
+  /// for the kernel until the Geneve port is unreachable.
+  void close_kept_sockets() const {
+    try {
+      const common::FileDescriptor keeper =
+          common::connect_unix(options_.paths.runtime_directory / daemon::kKeeperSocketName,
+                               SOCK_SEQPACKET | SOCK_NONBLOCK);
+      daemon::send_keeper_message(keeper.get(), daemon::kStartRequest);
+    } catch (const std::system_error& error) {
+      spdlog::debug("no device keeper runs: {}", error.what());
+    }
+  }
+
   void check_problems(const std::vector<std::string>& problems) const {
     if (!problems.empty() && !options_.is_forced) {
       throw RefusalError(fmt::format("the host would behave differently (--force proceeds):\n  {}",

@@ -4,7 +4,7 @@ target_link_libraries(overlay_host_state PUBLIC overlay_host_api)
 
 overlay_add_proto(overlay_daemon_schema FILES admin.proto state.proto LIBRARIES overlay_schema)
 
-add_library(overlay_admin STATIC admin_channel.cc)
+add_library(overlay_admin STATIC admin_channel.cc handover/keeper_protocol.cc)
 target_link_libraries(overlay_admin PUBLIC overlay_common overlay_daemon_schema)
 
 # The agent of an unmanaged host links it too.
@@ -13,7 +13,7 @@ target_link_libraries(overlay_controller_client PUBLIC overlay_credentials overl
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX
-  "/(admin_channel|codecs_[a-z]+|controller_client|host_state|main|table_set)[.]cc$")
+  "/(admin_channel|codecs_[a-z]+|controller_client|host_state|keeper_protocol|main|table_set)[.]cc$")
 add_library(overlay_daemon STATIC ${sources})
 target_link_libraries(overlay_daemon PUBLIC
   overlay_admin overlay_bridge overlay_controller_client overlay_datapath overlay_host_state overlay_http overlay_io overlay_rule_text

@@ -9,7 +9,7 @@
 //   "*"                 hand over the vhost-user sessions of a process that has ended
 //   "#", "%"            hand over the sockets, or the relays, of kept_queues.h
 //   "?"                 get all TAP devices, and close those sessions
-//   "+"                 a process of release 0.4.0 is starting: close those sockets and relays
+//   "+"                 close those sockets and relays, for a hand-back or a start of release 0.4.0
 //
 // The keeper of release 0.4.0 knows only "?" and "+", and closes the connection after the others.
 #pragma once
