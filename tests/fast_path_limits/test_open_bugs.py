@@ -1,5 +1,6 @@
 """Expected failures. A failed precondition raises SetupError, which no marker accepts."""
 
+import select
 import socket
 import struct
 import sys
@@ -7,7 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import DatagramStream, Layout, LinuxGuest, SetupError, TapGuest, poll_until, wait_until
+from harness import (DatagramStream, FrameStream, Layout, LinuxGuest, Namespace, SetupError,
+                     TapGuest, poll_until, wait_until)
+from harness.guest import BROADCAST_MAC, ETHER_TYPE
 
 sys.path.append(str(Path(__file__).parents[1] / "discovery"))
 from scripted_cloud import create_reporting_hosts, wait_for_vm  # noqa: E402
@@ -130,3 +133,68 @@ def test_empty_ip6tables_legacy_table_keeps_the_bypass(fleet):
 
     wait_until(lambda: is_on_bypass(hosts[1]), "the host without a table uses the bypass")
     assert poll_until(lambda: is_on_bypass(hosts[0]), 5), hosts[0].get_status()["ports"]
+
+
+@mark_open_bug("the bridge filter admits a port by its ifindex, which a new device can reuse")
+def test_new_port_with_a_reused_ifindex_is_blocked_while_overlayd_is_down(fleet):
+    [host] = fleet.create_hosts(1)
+    sender, receiver, deleted = (LinuxGuest(host) for _ in range(3))
+    fleet.apply_inventory()
+    fleet.adopt_hosts()
+    ifindex = host.run_shell(f"ip -oneline link show {deleted.port}").split(":")[0]
+    host.stop_daemon()
+    deleted.delete_guest()
+    successor = Namespace(fleet, "successor")
+    host.run_shell(f"ip link add vnet9 index {ifindex} master br100 up type veth "
+                   f"peer eth0 netns {successor.name}")
+    successor.run_shell("ip link set eth0 up")
+    wait_until(lambda: "state forwarding" in host.run_shell("ip -details link show vnet9"),
+               "the bridge forwards to vnet9")
+    with successor.enter_namespace():
+        sniffer = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+    with sniffer:
+        sniffer.bind(("eth0", ETHER_TYPE))
+        stream = FrameStream(sender, receiver, destination_mac=BROADCAST_MAC)
+        wait_until(lambda: stream.received_count >= 100, "100 broadcasts have arrived")
+        stream.finish_stream()
+        assert not select.select([sniffer], [], [], 0)[0], "vnet9 has received a broadcast"
+
+
+@mark_open_bug("only an adopted host finishes the inner checksums that a virtual link passes on")
+def test_tap_port_gets_valid_checksums_from_the_fast_path_over_a_veth_pair(fleet):
+    tap_host, adopted_host = fleet.create_hosts(2)
+    sender = LinuxGuest(adopted_host)
+    receiver = Namespace(fleet, "receiver")
+    receiver.ipv4, receiver.mac = "10.100.0.99", "52:54:00:00:00:63"
+    fleet.apply_inventory()
+    fleet.inventory_path.write_text(
+        fleet.inventory_path.read_text().replace("managed = false", "", 1)
+        + f'[[vm]]\nname = "receiver"\nnetwork = "vni-100"\nhost = "{tap_host.name}"\n'
+        f'mac = "{receiver.mac}"\nport = "tap"\ninterface = "tap0"\n')
+    fleet.run_overlayctl("apply", fleet.inventory_path)
+    tap_host.config_path.write_text(
+        tap_host.config_path.read_text().replace("vxlan_receive_port = 14789", ""))
+    tap_host.start_daemon()
+    wait_until(lambda: "tap0" in tap_host.run_shell("ip link"), "overlayd has created tap0")
+    tap_host.run_shell(f"ip link set tap0 netns {receiver.name}")
+    receiver.run_shell(f"ip link set tap0 name eth0 address {receiver.mac} up; "
+                       f"ip address add {receiver.ipv4}/24 dev eth0")
+    adopted_host.take_over()
+    sender.wait_for_ping(receiver.ipv4)
+    sender.run_shell(f"ip neighbor replace {receiver.ipv4} lladdr {receiver.mac} dev eth0")
+    with receiver.enter_namespace():
+        server = socket.socket(type=socket.SOCK_DGRAM)
+    with sender.enter_namespace():
+        client = socket.socket(type=socket.SOCK_DGRAM)
+    with server, client:
+        server.bind((receiver.ipv4, 0))
+        start_count = read_kernel_frame_count(adopted_host)
+
+        def send_datagram():
+            """Linux verifies the checksum of so short a datagram before it queues it."""
+            client.sendto(b"datagram", server.getsockname())
+            return read_kernel_frame_count(adopted_host) >= start_count + 10
+
+        wait_until(send_datagram, "the kernel has sent 10 frames")
+        sender.wait_for_ping(receiver.ipv4)
+    assert "UdpInCsumErrors" not in receiver.run_shell("nstat --ignore --noupdate")
