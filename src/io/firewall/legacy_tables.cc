@@ -101,8 +101,8 @@ struct Ipv6 {
 };
 
 // The requests of both versions have the same numbers and layouts.
-static_assert(sizeof(ipt_getinfo) == sizeof(ip6t_getinfo) &&
-              sizeof(ipt_get_entries) == sizeof(ip6t_get_entries));
+static_assert(sizeof(ipt_getinfo) == sizeof(ip6t_getinfo));
+static_assert(sizeof(ipt_get_entries) == sizeof(ip6t_get_entries));
 
 template <typename Version>
 Rule convert_matches(std::string_view bytes) {
