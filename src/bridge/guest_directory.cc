@@ -76,6 +76,12 @@ class GuestDirectory::Port final : public datapath::BridgePort {
     return location != kArriving && location != kArrived;
   }
 
+  uint32_t get_backlog_count(int cpu) override {
+    const auto snapshot = directory_.get_snapshot();
+    return snapshot->state ? load_shared(snapshot->state->backlog_counts[cpu % kBacklogCountSize])
+                           : 0;
+  }
+
   bool has_arrived() override {
     const auto snapshot = directory_.get_snapshot();
     SteeringSlot* slot = snapshot->find_slot(vm_);

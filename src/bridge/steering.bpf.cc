@@ -71,6 +71,7 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       const int action = receive_from_relay(skb, *state, *device);
       if (action == TC_ACT_REDIRECT) {
         overlay_count_relayed(skb, device->vni);
+        enter_backlog(skb, *state);
       }
       return action;
     }
@@ -84,6 +85,7 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
         return overlay_deliver_frame(skb, vni, overlay_judge_admitted(skb, vni));
       }
       if ((skb->tc_index & kDeliveryFlag) != 0) {
+        leave_backlog(skb, *state);
         overlay_subtract_relayed(skb);
       }
       if (has_detour_address(skb)) {

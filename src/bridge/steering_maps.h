@@ -217,6 +217,8 @@ struct GuestDrops {
   bool operator==(const GuestDrops&) const = default;
 };
 
+inline constexpr uint32_t kBacklogCountSize = 8;
+
 struct SteeringState {
   uint32_t version;
   SteeringOwner owner;
@@ -224,7 +226,8 @@ struct SteeringState {
   /// has kHoldActive and the two counts of packets in one word, so that a compare-and-swap opens it
   /// only if no packet was held since the last one was released.
   uint64_t gate;
-  uint64_t unused_words[4];
+  /// See datapath::BridgePort::get_backlog_count(). They start at any value.
+  uint32_t backlog_counts[kBacklogCountSize];
   /// Packets of managed peers that are in the segmenter, and when a merged one last entered it.
   int64_t segmenter_packet_count;
   uint64_t merged_packet_time_ns;

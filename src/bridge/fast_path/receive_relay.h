@@ -11,6 +11,26 @@ namespace overlay::bridge::bpf {
 inline constexpr uint32_t kRelayedHashPrefix = 0x4f59;
 static_assert(datapath::kReceivePortCount * datapath::kPeriodModulus == 1 << 16);
 
+/// skb->mark of any frame on that way, with the index into SteeringState::backlog_counts.
+inline constexpr uint32_t kBacklogMark = 0x4f5a0000;
+
+[[gnu::always_inline]] inline void enter_backlog(__sk_buff* skb, State& state) {
+  const uint32_t index = call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>() % kBacklogCountSize;
+  skb->mark = kBacklogMark | index;
+  __sync_fetch_and_add(&state.backlog_counts[index], 1);
+}
+
+[[gnu::always_inline]] inline void leave_backlog(__sk_buff* skb, State& state) {
+  if (const uint32_t mark = skb->mark;
+      mark / kBacklogCountSize == kBacklogMark / kBacklogCountSize) {
+    skb->mark = 0;
+    uint64_t index = mark;
+    // The verifier must see the mask on the register that becomes the offset.
+    asm volatile("" : "+r"(index));
+    __sync_fetch_and_add(&state.backlog_counts[index % kBacklogCountSize], -1);
+  }
+}
+
 }  // namespace overlay::bridge::bpf
 
 /// For a frame that the ingress of a relay passes on.

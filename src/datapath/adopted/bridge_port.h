@@ -27,6 +27,9 @@ class BridgePort {
   /// the group-addressed `frame`. Empty if each needs its own copy.
   virtual std::vector<uint8_t> make_shared_copy(wire::Bytes frame,
                                                 std::span<const wire::MacAddress> other_macs) = 0;
+  /// Rises for each frame from any relay that enters the backlog of `cpu`, and falls when that
+  /// frame reaches its VXLAN device. Several CPUs share a count. Any worker may call it.
+  virtual uint32_t get_backlog_count(int /*cpu*/) { return 0; }
   /// True once a guest that moves here has sent a frame, whether or not that has reached the relay.
   virtual bool has_arrived() = 0;
   /// The guest has arrived on another host, so the bridge must give it no further frame.

@@ -1,4 +1,5 @@
 #include <linux/if_tun.h>
+#include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/uio.h>
 
@@ -13,6 +14,7 @@
 #include "io/tap/fragment_buffer.h"
 #include "io/tap/guest_queues.h"
 #include "io/tap/interface.h"
+#include "io/tap/relay_order.h"
 #include "io/tap/stack_isolation.h"
 #include "wire/coalescer.h"
 #include "wire/headers.h"
@@ -138,6 +140,7 @@ class TapPort final : public Port {
   bool is_created_;
   tap::StackIsolation isolation_;
   tap::FragmentBuffer fragments_;
+  tap::RelayOrder relay_order_;
   std::atomic<bool> is_started_ = false;
   InputWatch watch_;
   Mapping buffer_ = map_private_memory(kBufferSize);
@@ -295,6 +298,11 @@ size_t TapPort::write_packet(std::span<const wire::Bytes> frames) {
     const wire::Bytes payload = frames[index].subspan(packet.offload.header_size);
     vectors[2 + index] = {const_cast<uint8_t*>(payload.data()), payload.size()};
   }
+  const auto relay_write =
+      bridge ? relay_order_.begin_write(*bridge, ::sched_getcpu()) : std::nullopt;
+  if (bridge && !relay_write) {
+    return 0;
+  }
   if (::writev(device_.get(), vectors.data(), 2 + count) < 0) {
     if (errno == EAGAIN || errno == EIO) {
       return 0;  // EIO means that the interface is down.
@@ -303,6 +311,8 @@ size_t TapPort::write_packet(std::span<const wire::Bytes> frames) {
     for (const wire::Bytes frame : frames.first(count)) {
       discards_.add_frame(frame.size());
     }
+  } else if (relay_write) {
+    relay_order_.finish_write(*bridge, *relay_write);
   }
   return count;
 }
