@@ -41,9 +41,13 @@ On Linux 6.1, a fragmented datagram overtook 25 queued ones without the filter, 
 
 A fair qdisc below a shaper was not noticed at all, because only the root's kind was read. Now every qdisc of the NIC counts.
 
-## Still open
+## A worker that changes its CPU
 
-`test_restart_keeps_the_slow_path` reordered broadcasts in 2 of 11 runs on a machine at load 100: 6 in one, and 36 consecutive ones of one flow in the other. Nothing was lost.
-Each time a sender was releasing a backlog of 2 to 5 s, and one later frame may have overtaken them all. Only broadcasts had passed through the receivers' workers, so the cause can be there or in the release of held broadcasts.
-The first guess was a worker that changes its CPU while its writes to a relay wait in the old CPU's backlog. But each write runs that backlog, so 36 frames are too many for it.
-The next step is a sniffer on the sender's uplink and on the receiver's relay in that test.
+`test_restart_keeps_the_slow_path` reordered up to 39 broadcasts on a loaded machine while a backlog arrived. Only broadcasts had passed through the receiver's worker.
+Sniffers found them in order at the uplink and at the relay, and out of order at the VXLAN device. Between those two lies the writing CPU's backlog. If it is long, a write returns with its frame still in it,
+and the next write can come from another CPU. That had been the first guess, and was wrongly dismissed because each write also runs the backlog.
+
+The classifier now counts those frames, in 8 counts for all CPUs, and `RelayOrder` refuses a write from another CPU until the count has fallen to its earlier value, or for 100 ms. The frames wait in the port's queue.
+Two gaps remain: a thread that moves within its write, and a frame that enters the backlog while those of another port leave it.
+
+With eight restarts in each run and several runs on three or four cores, 4 of 9 runs reordered frames before the change, and none of 18 after it.

@@ -33,7 +33,7 @@ The queues are discarded after a hand-back, with another worker count, address o
 | Symptom | Cause | Fix |
 |---|---|---|
 | 25 to 41 frames arrived twice after each restart of 2.8 s | The worker delivered a path's old broadcasts after the kernel's later frames. It distrusted the classifier's record of the last packet, which was over 2 s old, so it named a broadcast as the last frame | After a gap in its reads, the record's age counts from the start of that gap |
-| After a crash and a hand-back, peers held their frames for 2 s more | They wait for a port-unreachable from the Geneve port, which the keeper still had | The keeper closes the sockets once the classifier is gone |
+| After a crash and a hand-back, peers held their frames for 2 s more | They wait for a port-unreachable from the Geneve port, which the keeper still had | `hand-back` has the keeper close the sockets first. Closing them when the classifier was gone came too late |
 | Frames arrived twice after a lab's reboot | The classifier had survived on the bridges, and the new VXLAN device delivered admitted packets without counting them until it was bound | Without kept sockets, the devices are bound before the workers start |
 
 ## A hand-back without `overlayd`

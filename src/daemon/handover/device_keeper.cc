@@ -193,14 +193,6 @@ class DeviceKeeper {
     });
   }
 
-  void follow_links() {
-    // After a hand-back, peers hold their frames until the Geneve port is unreachable.
-    if (!link_watch_.is_host_adopted()) {
-      close_ownerless_queues();
-    }
-    update_port_sets();
-  }
-
   bool is_empty() const {
     return moved_devices_.empty() && local_devices_.empty() && sessions_.empty();
   }
@@ -254,7 +246,7 @@ class DeviceKeeper {
 
   EventLoop loop_;
   LinkWatch link_watch_{loop_, io::tap::PersistentIsolation(/*has_owned_copy=*/true),
-                        [this] { follow_links(); }, [] {}};
+                        [this] { update_port_sets(); }, [] {}};
   EventLoop::Timer timer_{loop_, [this] { release_resources(); }};
   io::Poller::Watch watch_ = loop_.watch_descriptor(STDIN_FILENO, [this] { accept_request(); });
   io::TableBackup port_filter_backup_;
