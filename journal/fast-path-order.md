@@ -26,7 +26,7 @@ Sniffers on each hop recorded the later part of that run, with 24 reordered data
 So the links reorder. Kernel VXLAN is spared because one thread sends the whole flow, whereas here the worker and the guest take turns from different CPUs.
 The last 4 had presumably arrived on two CPUs, and so crossed two GRO cells. A NIC gives one path to one CPU, but a host whose uplink is a veth pair without steering has this fault.
 
-The test now steers each link to one CPU.
+The test now steers each link to one CPU, and has passed once. In another run the emulated machine locked up on all CPUs, for no traced cause.
 
 ## The restart
 
@@ -50,4 +50,4 @@ and the next write can come from another CPU. That had been the first guess, and
 The classifier now counts those frames, in 8 counts for all CPUs, and `RelayOrder` refuses a write from another CPU until the count has fallen to its earlier value, or for 100 ms. The frames wait in the port's queue.
 Two gaps remain: a thread that moves within its write, and a frame that enters the backlog while those of another port leave it.
 
-With eight restarts in each run and several runs on three or four cores, 4 of 9 runs reordered frames before the change, and none of 18 after it.
+With eight restarts in each run and several runs on three or four cores, 4 of 9 runs reordered frames before the change, and none of 21 after it.
