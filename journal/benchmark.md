@@ -54,6 +54,17 @@ Quiet machine, eight alternating runs, without CPU placement: median (range).
 Only the last cell suggests a gain, and its ranges overlap. On a loaded machine, where the tables
 fall out of the cache, two rounds at 400 peers gave 1.8 → 3.4 → 5.9 and 1.0 → 1.7 → 3.4.
 
+## A loaded machine gave better ratios than an idle one
+
+| Ratio per core | Load average of about 100 | Idle, commit 1fda1647 |
+|---|---|---|
+| `vhost-tcp` to kernel VXLAN | 0.64 at 3ed9c438 | 0.52 |
+| `rules-adopted-64` to no rules | 0.91 at d9ddc15e | 0.81 |
+| `rules-adopted-64-iptables` to kernel VXLAN | 1.90 at d9ddc15e | 1.44 |
+| `rules-vhost-64` to no rules | 0.64 at d9ddc15e | 0.55 |
+
+The commits, kernels and run lengths differ too, so the cause is not known. The docs give the idle machine's figures.
+
 ## What went wrong
 
 - **Runs of one binary differed by 2x, and by 8x with large frames.** The first guess was other
