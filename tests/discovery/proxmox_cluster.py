@@ -55,19 +55,22 @@ class ProxmoxCluster:
         del self._nodes[guest.index]
         self._write_list()
 
-    def migrate_guest(self, guest, host, on_resumed=lambda: None):
-        """Follows QemuMigrate.pm. Copying the guest's memory lasts until the move is armed."""
+    def migrate_guest(self, guest, host, on_resumed=lambda: None, waits_for_move=True):
+        """Follows QemuMigrate.pm. With `waits_for_move`, copying the guest's memory lasts until
+        the move is armed."""
 
         def move_configuration():
-            wait_until(lambda: self._fleet.get_status()["moving_vms"], "the move is armed")
-            self._fleet.run_overlayctl("wait")
+            if waits_for_move:
+                wait_until(lambda: self._fleet.get_status()["moving_vms"], "the move is armed")
+                self._fleet.run_overlayctl("wait")
             old_path = self._get_path(guest)
             self._nodes[guest.index] = host.name
             self._get_path(guest).parent.mkdir(parents=True, exist_ok=True)
             old_path.rename(self._get_path(guest))
             self._write_list()
 
-        self._fleet.run_overlayctl("wait", "--moves")
+        if waits_for_move:
+            self._fleet.run_overlayctl("wait", "--moves")
         self.write_guest(guest, is_locked=True)
         guest.migrate_guest(host, move_configuration, on_resumed)
         self.write_guest(guest)

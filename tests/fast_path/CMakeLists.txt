@@ -4,7 +4,9 @@ set_tests_properties(verifier_test PROPERTIES LABELS system)
 
 include(../harness/fleet_tests.cmake)
 add_fleet_tests(fast_path test_cutover.py test_open_lanes_lose_nothing_in_a_restart
-  test_slow_handover_repeats_no_frame)
+  test_slow_handover_repeats_no_frame test_cutover_without_receive_packet_steering)
+add_fleet_tests(fast_path test_address_resolution.py
+  test_datagrams_that_waited_for_arp_arrive_in_the_order_of_their_port)
 add_fleet_tests(fast_path test_path_selection.py test_ordinary_firewall_keeps_the_fast_path
   test_frames_follow_routes_and_neighbors)
 

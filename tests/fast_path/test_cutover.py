@@ -5,16 +5,19 @@ import signal
 import socket
 import time
 
+import pytest
+
 from harness import DatagramStream, LinuxGuest, TcpStream, wait_until
 from path_checks import (adopt_host, assert_clean, assert_fast_path, create_adopted_pair,
                          serialize_links, set_stage)
 
 
-def test_connections_survive_every_step(fleet):
+def check_cutover(fleet, has_fifo_links):
     hosts = first_host, second_host = fleet.create_hosts(2)
     first, second = LinuxGuest(first_host), LinuxGuest(second_host)
     fleet.apply_inventory(keys_by_vm={first: "tags = [7, 9]", second: "tags = [9]"})
-    serialize_links(first, second)
+    if has_fifo_links:
+        serialize_links(first, second)
     connections = [TcpStream(first, second), TcpStream(second, first, address=first.ipv6)]
     datagrams = [DatagramStream(first, second), DatagramStream(second, first)]
 
@@ -42,6 +45,16 @@ def test_connections_survive_every_step(fleet):
     for host in hosts:
         assert_fast_path(host, "geneve")
     assert_clean(*connections)
+
+
+def test_connections_survive_every_step(fleet):
+    check_cutover(fleet, has_fifo_links=True)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="in some runs, a veth pair reorders frames that two CPUs have sent")
+def test_cutover_without_receive_packet_steering(fleet):
+    check_cutover(fleet, has_fifo_links=False)
 
 
 def test_open_lanes_lose_nothing_in_a_restart(fleet):

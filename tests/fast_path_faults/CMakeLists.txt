@@ -23,6 +23,11 @@ foreach(variant bypass-wire bypass-offload bridged-wire bridged-offload)
   set_tests_properties(fast_path_faults_${variant} PROPERTIES PROCESSORS 4)
 endforeach()
 
+# An expected failure in some runs: journal/bulk-tcp-after-a-punt.md.
+add_fault_test(dead_path_under_bulk_tcp 600 CONFIGURATIONS Extended
+  ARGUMENTS -rxX -k "stall_bulk_tcp and bypass-wire")
+set_tests_properties(fast_path_faults_dead_path_under_bulk_tcp PROPERTIES PROCESSORS 4)
+
 add_fault_test(upgrade 1200 CONFIGURATIONS Extended ARGUMENTS -k previous_release)
 set_tests_properties(fast_path_faults_upgrade PROPERTIES FIXTURES_REQUIRED previous_release)
 set_property(TEST fast_path_faults_upgrade APPEND PROPERTY

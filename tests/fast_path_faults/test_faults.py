@@ -458,6 +458,27 @@ def test_small_segment_does_not_overtake_one_that_stays_in_the_vxlan_device(tria
     trial.check_traffic()
 
 
+@STAGES
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="in some runs, several CPUs record a path's frames out of wire order")
+def test_dead_path_does_not_stall_bulk_tcp(trial, stage):
+    first, second = trial.create_pair(stage)
+    set_static_neighbors(first, second)
+    # These flows share the lanes of the connections, and show how long those stall.
+    flows = trial.start_flows(first, second, flow_count=64)
+    second.start_process("iperf", "iperf3", "--server")
+    wait_until(lambda: "5201" in second.run_shell("ss -ltn"), "iperf3 listens")
+    first.start_process("iperf", "iperf3", "--client", second.ipv4, "-P6", "-t60", "-b400M")
+    flows.wait_for_sent(4000)
+    trial.wait_for_fast_path(first.host, directions=["sent"])
+    start_time = trial.log_step("8 of 16 source ports are dead")
+    trial.fleet.underlay.add_fault(f"ip saddr 192.0.2.1 {TUNNEL_PACKETS} udp sport & 1 == 0")
+    flows.wait_for_sent(6000)
+    [record] = trial.check_traffic()
+    assert max(arrival_time - record.sent[number][0] for number, arrival_time in record.arrivals
+               if arrival_time > start_time) < 1.5
+
+
 def test_receiver_restart_keeps_punted_frames(trial):
     first, second = (LinuxGuest(host) for host in trial.create_hosts(2))
     trial.fleet.apply_inventory()

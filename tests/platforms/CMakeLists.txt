@@ -1,7 +1,7 @@
 include(../harness/fleet_tests.cmake)
 add_fleet_tests(platforms test_settings.py)
 add_fleet_tests(platforms test_layouts.py test_neutron_with_multicast test_neutron_with_l2population
-  test_opennebula test_incus test_proxmox test_evpn)
+  test_opennebula test_incus test_proxmox test_proxmox_with_instant_migration test_evpn)
 
 # These download their kernel, so they stay in this machine's network namespace.
 set(pytest_command env PYTHONPATH=${PROJECT_SOURCE_DIR}/tests

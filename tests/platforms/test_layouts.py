@@ -86,6 +86,13 @@ class Proxmox(Cloud):
         self._cluster.remove_guest(guest)
 
 
+class ProxmoxWithInstantMigration(Proxmox):
+    """A migration can end before its move is armed."""
+
+    def migrate_vm(self, guest, host):
+        self._cluster.migrate_guest(guest, host, waits_for_move=False)
+
+
 def read_tunnel(host):
     """Returns the VXLAN device's settings and its flood list."""
     name = host.get_vxlan_name(VNI)
@@ -206,6 +213,10 @@ def test_incus(fleet):
 
 def test_proxmox(fleet):
     check_rollout(fleet, Proxmox)
+
+
+def test_proxmox_with_instant_migration(fleet):
+    check_rollout(fleet, ProxmoxWithInstantMigration)
 
 
 def test_evpn(fleet):

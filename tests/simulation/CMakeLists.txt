@@ -86,6 +86,8 @@ add_extended_simulation_test(all_faults_resend --count 5000 --check-resend)
 # An expected failure: journal/bugs/double-move-drops-fenced-frames.md.
 add_extended_simulation_test(open_double_move_loss --expect "P6 lost in a move" --count 20000
   --check-resend --faults mtu-dip,move,finalize,stage,partition)
+add_extended_simulation_test(required_resend_with_repair
+  --count 5000 --require-resend --loss-repair 2 --exclude-faults ${reboot_faults})
 # The end of a run adopts the unmanaged hosts, while a filter may still drop their VXLAN.
 add_simulation_test(adoption_beside_filter --count 300 --faults filter)
 
@@ -99,6 +101,8 @@ endforeach()
 foreach(seed 85021916 85022170 85036885 85042537 85042972)
   add_simulation_test(held_frames_outlast_sender_${seed} --seed ${seed})
 endforeach()
+# A frame that is sent again instead of its too-big signal then waits for a stalled guest.
+add_simulation_test(resent_frame_awaits_stalled_guest --seed 84005923)
 # A receiver crashes while the streams of two of the sender's processes alternate.
 add_simulation_test(crash_between_streams --seed 84008687)
 # A restarted sender's first count includes frames of its predecessor.

@@ -138,12 +138,14 @@ class FateChecker {
         !is_on_way(signal, frame.size_loss->destination, frame.size_loss->time.count())) {
       return false;
     }
-    // Its receiver's stall does not stop a signal's clock, so the last hop is judged as a frame's.
+    // A receiver's stall does not stop a signal's clock, so the wait for it is judged as a frame's.
     const rule::Nanoseconds delivered_at = copy.delivered_at.value().count();
     rule::Copy last_hop = make_copy(frame, copy.vm);
     last_hop.send_time = frame.visits.back().location.arrival_time;
     return rule::get_lateness(log_, signal, delivered_at) <= 0 ||
            (last_hop.send_time.end <= delivered_at &&
+            world_.history.is_guest_stalled[copy.vm].has_value(Instant(last_hop.send_time.end),
+                                                               Instant(delivered_at), true) &&
             rule::get_lateness(log_, signal, last_hop.send_time.end) <= 0 &&
             rule::get_lateness(log_, last_hop, delivered_at) <= 0);
   }
