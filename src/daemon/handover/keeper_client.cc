@@ -165,8 +165,10 @@ void DescriptorStoreClient::close_device(const std::string& name) {
 }
 
 void DescriptorStoreClient::announce_start() const {
-  // The keeper of release 0.4.0 does not register.
-  if (find_keeper_pid(runtime_directory_) == 0) {
+  // This release's keeper would close the sockets. That of release 0.4.0 answers no heartbeat.
+  const common::FileDescriptor connection = send_request(kHeartbeatRequest);
+  if (connection && wait_for_reply(connection.get(), kMaxReplyCheckCount) &&
+      receive_keeper_message(connection.get()).name.empty()) {
     send_request(kStartRequest);
   }
 }
