@@ -6,8 +6,8 @@ import struct
 
 from harness import DatagramStream, FrameStream, LinuxGuest, RoutedUnderlay, TcpStream, wait_until
 from path_checks import (adopt_host, assert_clean, assert_fast_path, create_adopted_pair, get_port,
-                         sample_counters, set_stage, start_capture, wait_for_bypass,
-                         wait_for_port_path)
+                         sample_counters, serialize_links, set_stage, start_capture,
+                         wait_for_bypass, wait_for_port_path)
 
 HOST_FIREWALL = """
 iptables -A INPUT -m conntrack --ctstate ESTABLISHED,RELATED -j ACCEPT
@@ -25,6 +25,7 @@ def make_chain(family, hook, rule):
 
 def test_late_filters_apply(fleet):
     first, second = create_adopted_pair(fleet)
+    serialize_links(first, second)
     host = first.host
     streams = [DatagramStream(first, second, 2000), DatagramStream(second, first, 2000)]
     wait_for_bypass(host, "vxlan")
@@ -63,6 +64,7 @@ def test_late_filters_apply(fleet):
 
 def test_bridge_filters_apply_while_overlayd_does_not_run(fleet):
     first, second = create_adopted_pair(fleet)
+    serialize_links(first, second)
     for guest, other in ((first, second), (second, first)):
         guest.run_shell(f"ip neighbor replace {other.ipv4} lladdr {other.mac} dev eth0")
     streams = [DatagramStream(first, second, 2000), DatagramStream(second, first, 2000)]
@@ -84,6 +86,7 @@ def test_bridge_filters_apply_while_overlayd_does_not_run(fleet):
 
 def test_qdisc_and_filters_of_a_vxlan_device_apply(fleet):
     first, second = create_adopted_pair(fleet)
+    serialize_links(first, second)
     host, device = first.host, first.host.get_vxlan_name(first.vni)
     connection = TcpStream(first, second)
     set_stage(fleet, "switched")
@@ -125,6 +128,7 @@ def test_qdisc_and_filters_of_a_vxlan_device_apply(fleet):
 
 def test_ordinary_firewall_keeps_the_fast_path(fleet):
     first, second = create_adopted_pair(fleet)
+    serialize_links(first, second)
     host = first.host
     host.run_shell(HOST_FIREWALL)
     streams = [TcpStream(first, second), DatagramStream(second, first, 2000)]
@@ -144,6 +148,7 @@ def test_ordinary_firewall_keeps_the_fast_path(fleet):
 
 def test_capture_and_vm_counters_have_every_frame(fleet):
     first, second = create_adopted_pair(fleet)
+    serialize_links(first, second)
     host = first.host
     streams = [DatagramStream(first, second, 2000), DatagramStream(second, first, 2000)]
     assert_fast_path(host, "vxlan")
