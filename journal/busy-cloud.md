@@ -25,3 +25,13 @@ With 5 and 20 hosts, on a loaded machine:
 
 Do 40 hosts at 300,000 frames/s, and 100 hosts, keep the promises under this cloud? They create 6,000 and 14,000 devices, whose removal stalls a shared machine for minutes.
 One machine of 32 cores answers it.
+
+Two runs of 40 hosts at commit f571ab1b gave no answer, and 100 hosts were not run.
+
+| Seed | Result |
+|---|---|
+| 301 | Failed in the large wave. Deleting two hosts' bridges held the RTNL lock for 22 s, and a `take-over` timed out on a VM that was being added |
+| 302 | Reached `finalize`, but is void: the hypervisor took 21% of the machine's time in the large wave, and the fabric overflowed. It also showed repeated frames after a reboot |
+
+Those repeats came from a new VXLAN device that delivered packets uncounted until it was bound. `overlayd` now binds before it forwards. The lab had also left the programs on the bridges, so those reboots were not complete.
+In the 5-host scenario on that machine, the frames for a VM that had just moved waited 84 ms, 33 ms too long. That is untraced.

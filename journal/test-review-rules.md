@@ -39,3 +39,5 @@ The two tests that fail only in some runs cannot fail the suite. They reproduce 
 | QEMU starts with `ctrl_guest_offloads=off` | `docs/qemu.md` requires it. The tests that use `QemuGuest` no longer cover QEMU's default |
 
 The other changes add tests or assertions, remove the marks of fixed bugs, or rename.
+
+After this review, the tests of test_path_selection.py on one uplink got `serialize_links`, as the review had advised. Their assertions are unchanged.
