@@ -35,3 +35,9 @@ Two runs of 40 hosts at commit f571ab1b gave no answer, and 100 hosts were not r
 
 Those repeats came from a new VXLAN device that delivered packets uncounted until it was bound. `overlayd` now binds before it forwards. The lab had also left the programs on the bridges, so those reboots were not complete.
 In the 5-host scenario on that machine, the frames for a VM that had just moved waited 84 ms, 33 ms too long. That is untraced.
+
+## Questions for borrowed machines
+
+1. One idle machine of 32 cores: which promises do 40 and 100 hosts break under this cloud, and why? The shared machine runs compilers and cannot hold their devices.
+2. Once those pass, 101 machines of 4 cores: do 400 hosts keep the promises at 3 M frames/s, and where does the time go? Four hosts at that rate fill 4 cores, so no smaller cluster answers it.
+3. Once that run finishes, the same for 1,000 hosts at 7.5 M frames/s, on 251 machines.
