@@ -12,9 +12,13 @@ namespace {
 
 constexpr size_t kTcpHeaderSize = 20;
 
+size_t get_checksum_offset(const TransportHeader& transport) {
+  return transport.offset + (transport.protocol == kProtocolTcp ? 16 : 6);
+}
+
 /// Empty unless the first `size` bytes of the frame include a TCP or UDP checksum.
 std::optional<size_t> find_checksum_offset(const TransportHeader& transport, size_t size) {
-  const size_t offset = transport.offset + (transport.protocol == kProtocolTcp ? 16 : 6);
+  const size_t offset = get_checksum_offset(transport);
   const bool has_checksum =
       transport.protocol == kProtocolTcp || transport.protocol == kProtocolUdp;
   return has_checksum && offset + 2 <= size ? std::optional(offset) : std::nullopt;
@@ -93,10 +97,10 @@ bool select_last_datagram(MutableBytes headers, size_t frame_size, size_t datagr
   return true;
 }
 
-void complete_partial_checksum(MutableBytes frame) {
+Bytes find_partial_checksum_range(Bytes frame) {
   const TransportHeader transport = find_transport_header(frame);
   if (transport.protocol == 0) {
-    return;
+    return {};
   }
   const uint8_t* packet = &frame[transport.link.size];
   const bool is_ipv4 = transport.link.ether_type == kEtherTypeIpv4;
@@ -104,9 +108,9 @@ void complete_partial_checksum(MutableBytes frame) {
                              : transport.offset + load_big_endian<uint16_t>(packet + 4);
   const std::optional<size_t> offset = find_checksum_offset(transport, end);
   if (!offset || end > frame.size()) {
-    return;
+    return {};
   }
-  const MutableBytes segment = frame.subspan(transport.offset, end - transport.offset);
+  const Bytes segment = frame.subspan(transport.offset, end - transport.offset);
   Checksum pseudo_header;
   if (is_ipv4) {
     pseudo_header.add_ipv4_pseudo_header(load_big_endian<uint32_t>(packet + 12),
@@ -115,13 +119,20 @@ void complete_partial_checksum(MutableBytes frame) {
   } else {
     pseudo_header.add_ipv6_pseudo_header({packet + 8, 32}, transport.protocol, segment.size());
   }
-  // A complete checksum that has this value is computed again, with the same result.
-  if (load_big_endian<uint16_t>(&frame[*offset]) ==
-      static_cast<uint16_t>(~pseudo_header.finish())) {
+  const auto partial_checksum = static_cast<uint16_t>(~pseudo_header.finish());
+  return load_big_endian<uint16_t>(&frame[*offset]) == partial_checksum ? segment : Bytes();
+}
+
+void complete_partial_checksum(MutableBytes frame) {
+  // A complete checksum that has the value of a partial one is computed again, with the same
+  // result.
+  if (const Bytes segment = find_partial_checksum_range(frame); !segment.empty()) {
+    const TransportHeader transport = find_transport_header(frame);
     const uint16_t checksum = compute_checksum(segment);
     // RFC 768: in UDP, 0 stands for no checksum.
     store_big_endian<uint16_t>(
-        &frame[*offset], checksum == 0 && transport.protocol == kProtocolUdp ? 0xFFFF : checksum);
+        &frame[get_checksum_offset(transport)],
+        checksum == 0 && transport.protocol == kProtocolUdp ? 0xFFFF : checksum);
   }
 }
 

@@ -79,6 +79,10 @@ std::optional<TcpRange> find_tcp_range(Bytes headers, size_t frame_size);
 /// nothing, for another protocol.
 bool select_last_datagram(MutableBytes headers, size_t frame_size, size_t datagram_count);
 
+/// The TCP or UDP header and payload, if the checksum field holds only the sum of the pseudo
+/// header. Otherwise empty.
+Bytes find_partial_checksum_range(Bytes frame);
+
 /// Computes a TCP or UDP checksum whose field holds only the sum of the pseudo header.
 void complete_partial_checksum(MutableBytes frame);
 

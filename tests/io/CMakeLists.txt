@@ -3,8 +3,8 @@ target_link_libraries(io_test_support PUBLIC overlay_io)
 
 overlay_add_test(io_test
   SOURCES ethernet_transmitter_test.cc ipsec_policies_test.cc offload_test.cc poller_test.cc
-    vhost_conformance_test.cc vhost_fault_test.cc vhost_multiqueue_test.cc vhost_offload_test.cc
-    vhost_port_test.cc vhost_uplink_test.cc
+    unfinished_packets_test.cc vhost_conformance_test.cc vhost_fault_test.cc
+    vhost_multiqueue_test.cc vhost_offload_test.cc vhost_port_test.cc vhost_uplink_test.cc
   LIBRARIES io_test_support)
 # These create network namespaces, which needs root.
 overlay_add_test(io_kernel_test

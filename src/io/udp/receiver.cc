@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "common/system_error.h"
+#include "io/udp/unfinished_packets.h"
 #include "wire/headers.h"
 
 namespace overlay::io::udp {
@@ -78,6 +79,7 @@ void Receiver::release_packets() {
 size_t Receiver::receive(std::span<datapath::InboundPacket> packets) {
   if (!has_buffered_packets()) {
     read_socket(kMessageCount);
+    finish_messages();
   }
   return take_packets(packets);
 }
@@ -132,6 +134,18 @@ void Receiver::read_socket(size_t max_count) {
     if (is_empty) {
       share_filter_->get_account().on_queue_empty(remaining_cost);
     }
+  }
+}
+
+void Receiver::finish_messages() {
+  split_aggregates_.clear();
+  for (size_t index = 0; index < messages_.size(); ++index) {
+    auto& [packet, segment_size] = messages_[index];
+    const DatagramRun run = finish_packets(
+        {{buffers_.get() + index * kBufferSize, packet.payload.size()}, segment_size}, format_,
+        split_aggregates_);
+    packet.payload = run.bytes;
+    segment_size = run.segment_size;
   }
 }
 

@@ -76,6 +76,8 @@ class Receiver {
   };
 
   void read_socket(size_t max_count);
+  /// Applies finish_packets() to the messages that read_socket() has just read.
+  void finish_messages();
   /// Credits `messages_`, and returns their cost.
   int32_t credit_messages();
   size_t take_packets(std::span<datapath::InboundPacket> packets);
@@ -91,6 +93,8 @@ class Receiver {
   std::array<Slot, kMessageCount> slots_;
   std::array<mmsghdr, kMessageCount> headers_;
   std::vector<Message> messages_;
+  /// The payloads of the messages that were inner aggregates.
+  std::vector<std::vector<uint8_t>> split_aggregates_;
   size_t next_message_ = 0;
   /// Null unless this is one of several VXLAN receivers of a host that can be adopted.
   std::shared_ptr<ArrivalOrder> arrival_order_;

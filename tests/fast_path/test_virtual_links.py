@@ -1,0 +1,75 @@
+"""A veth uplink passes a kernel's partial checksums and aggregates to a host with TAP ports."""
+
+import os
+import socket
+import struct
+
+import pytest
+
+from harness import DatagramStream, LinuxGuest, Namespace, TcpStream, wait_until
+from path_checks import adopt_host, assert_clean, serialize_links
+
+UDP_SEGMENT = 103
+SEGMENT_SIZE = 1000
+# The last segment is shorter.
+AGGREGATE_SIZE = 20 * SEGMENT_SIZE + 3
+
+
+def create_tap_guest(fleet, host):
+    """Starts `host` as a managed one that is not adopted, and returns its guest."""
+    guest = Namespace(fleet, "receiver")
+    guest.ipv4, guest.ipv6, guest.mac = "10.100.0.99", "fd00:100::99", "52:54:00:00:00:63"
+    fleet.apply_inventory()
+    fleet.inventory_path.write_text(
+        fleet.inventory_path.read_text().replace("managed = false", "", 1)
+        + f'[[vm]]\nname = "receiver"\nnetwork = "vni-100"\nhost = "{host.name}"\n'
+        f'mac = "{guest.mac}"\nport = "tap"\ninterface = "tap0"\n')
+    fleet.run_overlayctl("apply", fleet.inventory_path)
+    host.config_path.write_text(
+        host.config_path.read_text().replace("vxlan_receive_port = 14789", ""))
+    host.start_daemon()
+    wait_until(lambda: "tap0" in host.run_shell("ip link"), "overlayd has created tap0")
+    host.run_shell(f"ip link set tap0 netns {guest.name}")
+    guest.run_shell(f"ip link set tap0 name eth0 address {guest.mac} up; "
+                    f"ip address add {guest.ipv4}/24 dev eth0; "
+                    f"ip address add {guest.ipv6}/64 dev eth0 nodad")
+    return guest
+
+
+def check_udp_aggregate(sender, receiver):
+    payload = os.urandom(AGGREGATE_SIZE)
+    # These bytes would begin a second tunnel header, and must not resemble one by chance.
+    payload = payload[:SEGMENT_SIZE - 100] + b"\xff" * 100 + payload[SEGMENT_SIZE:]
+    with receiver.enter_namespace():
+        server = socket.socket(type=socket.SOCK_DGRAM)
+    with sender.enter_namespace():
+        client = socket.socket(type=socket.SOCK_DGRAM)
+    with server, client:
+        server.bind((receiver.ipv4, 0))
+        server.settimeout(30)
+        client.connect(server.getsockname())
+        client.sendmsg([payload], [(socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", SEGMENT_SIZE))])
+        for offset in range(0, AGGREGATE_SIZE, SEGMENT_SIZE):
+            assert server.recv(AGGREGATE_SIZE) == payload[offset:offset + SEGMENT_SIZE]
+
+
+@pytest.mark.parametrize("is_sender_adopted", [False, True], ids=["kernel_vxlan", "fast_path"])
+def test_tap_port_gets_valid_checksums_over_a_veth_pair(fleet, is_sender_adopted):
+    tap_host, sender_host = fleet.create_hosts(2)
+    sender = LinuxGuest(sender_host)
+    serialize_links(sender)
+    receiver = create_tap_guest(fleet, tap_host)
+    if is_sender_adopted:
+        adopt_host(sender_host)
+    sender.wait_for_ping(receiver.ipv4)
+    streams = [DatagramStream(sender, receiver), TcpStream(sender, receiver),
+               TcpStream(sender, receiver, address=receiver.ipv6)]
+    if is_sender_adopted:
+        wait_until(lambda: sender_host.get_status()["counters"].get("kernel_sent", 0) >= 1000,
+                   "the kernel has sent 1,000 frames")
+    wait_until(lambda: all(stream.received_count > 1 << 20 for stream in streams[1:]),
+               "each TCP stream has carried 1 MiB")
+    check_udp_aggregate(sender, receiver)
+    assert_clean(*streams)
+    assert "InCsumErrors" not in receiver.run_shell("nstat --ignore --noupdate")
+    assert tap_host.get_status()["counters"].get("drop_malformed", 0) == 0
