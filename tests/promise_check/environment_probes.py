@@ -6,6 +6,8 @@ index of the sending machine.
 """
 
 import argparse
+import array
+import fcntl
 import os
 import socket
 import struct
@@ -16,6 +18,7 @@ import time
 INTERVAL_NS = 4_000_000
 MIN_DELAY_NS = 5_000_000
 PORT = 7000
+SIOCETHTOOL, ETHTOOL_GLINK = 0x8946, 0xA
 DATAGRAM = struct.Struct("!qH")
 
 
@@ -32,6 +35,18 @@ def watch_cpu(cpu, get_time_ns):
         due_ns = get_time_ns() + INTERVAL_NS
         time.sleep(INTERVAL_NS / 1e9)
         print_delay(due_ns, get_time_ns())
+
+
+def watch_rtnl_lock(get_time_ns):
+    """Linux takes the lock for every ethtool request, also for one that only reads."""
+    command = array.array("I", [ETHTOOL_GLINK, 0])
+    request = struct.pack("16sP16x", b"lo", command.buffer_info()[0])
+    with socket.socket() as control:
+        while True:
+            start_ns = get_time_ns()
+            fcntl.ioctl(control, SIOCETHTOOL, request)
+            print_delay(start_ns, get_time_ns())
+            time.sleep(INTERVAL_NS / 1e9)
 
 
 def send_datagrams(machine_index, addresses, get_time_ns):
@@ -52,7 +67,7 @@ def receive_datagrams(get_time_ns):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("role", choices=["cpus", "send", "receive"])
+    parser.add_argument("role", choices=["cpus", "rtnl", "send", "receive"])
     parser.add_argument("--clock-offset-ns", type=int, required=True)
     parser.add_argument("--machine-index", type=int)
     parser.add_argument("--addresses", nargs="+")
@@ -65,6 +80,8 @@ def main():
     if options.role == "cpus":
         for cpu in os.sched_getaffinity(0):
             threading.Thread(target=watch_cpu, args=[cpu, get_time_ns]).start()
+    elif options.role == "rtnl":
+        watch_rtnl_lock(get_time_ns)
     elif options.role == "send":
         send_datagrams(options.machine_index, options.addresses, get_time_ns)
     else:

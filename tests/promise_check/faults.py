@@ -10,8 +10,11 @@ import random
 import shutil
 import signal
 
-from fleet import CONTROLLERS, CommandTimeoutError, get_runtime_directory, read_timeslice_counts
-from plan import PATH_DELAYS_US, STAGES
+from edits import Editor
+from fleet import CONTROL_ADDRESSES, get_runtime_directory, read_timeslice_counts
+from plan import CONTROLLER_NAMES, ETCD_NAMES, PATH_DELAYS_US
+from rollout import Rollout
+from tap_device import OLD_PORT_LIFETIME_S
 
 FIRST_FAULT_S = 3
 # The protocol assumes that a reboot outlasts max_packet_lifetime.
@@ -19,7 +22,7 @@ MIN_REBOOT_S = 2.2
 SMALL_MTU = 1500
 DISK_SAMPLE_INTERVAL_S = 1
 FAULT_NAMES = ("kill", "reboot", "pause", "handover", "partition", "dead_path", "filter", "mtu",
-               "delay", "control", "flood", "stage", "move")
+               "delay", "control", "agent", "flood", "stage", "move", "edit")
 HOST_FAULT_NAMES = ("kill", "kill", "reboot", "pause", "pause", "handover", "handover")
 UNDERLAY_FAULT_NAMES = ("partition", "partition", "dead_path", "filter", "mtu", "delay")
 
@@ -36,24 +39,27 @@ class Faults:
         self._max_outage_s = fleet.options.max_outage
         self._host_locks = collections.defaultdict(asyncio.Lock)
         self._rule_numbers = itertools.count()
+        self._rollout = Rollout(fleet)
+        self._editor = Editor(fleet)
 
     async def run(self, origin_ns):
         self._origin_ns = origin_ns
         await self._sleep_until(1)
-        for host in self._fleet.hosts:
-            if host % 2 == 1:
-                await self._inject_host_fault("handover", host, 0)
+        for host in self._fleet.old_build_hosts:
+            await self._inject_host_fault("handover", host, 0)
         await self._machines.exchange("upgraded")
         async with asyncio.TaskGroup() as self._tasks:
             for index, track in enumerate([
                     self._run_host_faults, self._run_underlay_faults, self._run_control_faults,
-                    self._run_floods, self._run_stage_changes, self._run_disk_samples]):
+                    self._run_floods, self._run_stage_changes, self._run_disk_samples,
+                    self._run_agent_faults, self._run_edits, self._run_rule_edits]):
                 self._tasks.create_task(track(random.Random(f"{self._plan.seed}/track{index}")))
             for index in range(2):
                 self._tasks.create_task(self._run_moves(index, self._plan.vms[index::2]))
         await self._machines.exchange("faults-ended")
         if self._machines.is_leader:
             await self._fleet.run_overlayctl("wait", "--moves")
+            await self._editor.read_final_inventory()
 
     def _get_elapsed_s(self):
         return (self._get_time_ns() - self._origin_ns) / 1e9
@@ -88,6 +94,8 @@ class Faults:
         if host not in fleet.hosts:
             return
         await asyncio.sleep(delay_s)
+        if name == "reboot" and host in self._plan.kernel_hosts:
+            name = "kill"  # A reboot would also end the host's bridges and guests.
         async with self._host_locks[host]:
             start_ns, keys = self._get_time_ns(), {}
             if name == "handover":
@@ -95,7 +103,7 @@ class Faults:
             elif name == "pause":
                 drop_count = await fleet.count_receive_drops(host)
                 await self._pause_process(f"h{host}", duration_s)
-                if fleet.options.uplink == "af-xdp":
+                if fleet.get_uplink(host) == "af-xdp":
                     self._tasks.create_task(fleet.record_overflow_end(host))
                 keys["has_overflowed"] = await fleet.count_receive_drops(host) > drop_count
             else:
@@ -158,17 +166,59 @@ class Faults:
     async def _run_control_faults(self, generator):
         if "control" not in self._enabled_names or not self._machines.is_leader:
             return
-        groups = self._shuffle_forever(generator, [list(CONTROLLERS), ["controller0"], ["etcd"]])
-        async for _ in self._iterate_times(generator, 7, 12):
-            names, duration_s = next(groups), generator.uniform(1, 3)
-            start_ns, is_pause = self._get_time_ns(), generator.random() < 0.3
-            if is_pause:
+        groups = self._shuffle_forever(generator, [
+            (CONTROLLER_NAMES, 2), (CONTROLLER_NAMES, 1), (ETCD_NAMES, 1), (ETCD_NAMES, 2),
+            (ETCD_NAMES, 3), ([f"h{host}" for host in self._fleet.hosts], 1)])
+        async for _ in self._iterate_times(generator, 5, 9):
+            names, duration_s = generator.sample(*next(groups)), generator.uniform(1, 3)
+            start_ns, action = self._get_time_ns(), generator.choice(["kill", "pause", "cut"])
+            if names[0] not in CONTROL_ADDRESSES:
+                action = "cut"
+                await self._cut_off(names, CONTROLLER_NAMES, duration_s)
+            elif action == "cut":
+                await self._cut_off(names, [*CONTROL_ADDRESSES, *(
+                    f"h{host}" for host in self._plan.hosts)], duration_s)
+            elif action == "pause":
                 await asyncio.gather(*(self._pause_process(name, duration_s) for name in names))
             else:
                 await asyncio.gather(*map(self._fleet.kill_process, names))
                 await asyncio.sleep(duration_s)
                 await asyncio.gather(*map(self._fleet.start_control_node, names))
-            self._fleet.add_event("control", start_ns, names=names, is_pause=is_pause)
+            self._fleet.add_event("control", start_ns, names=names, action=action)
+
+    async def _cut_off(self, names, other_names, duration_s):
+        await self._fleet.send_fabric_command("set_rule", rule={
+            "id": "control", "effect": {"drop": True},
+            "match": {"sources": names, "destinations": other_names, "both_directions": True}})
+        await asyncio.sleep(duration_s)
+        await self._fleet.send_fabric_command("remove_rule", id="control")
+
+    async def _run_agent_faults(self, generator):
+        if "agent" not in self._enabled_names or not self._plan.kernel_hosts:
+            return
+        async for _ in self._iterate_times(generator, 6, 12):
+            host, action = generator.choice(self._plan.kernel_hosts), generator.choice(
+                ["kill", "pause"])
+            start_ns, duration_s = self._get_time_ns(), generator.uniform(0.1, self._max_outage_s)
+            if action == "pause":
+                await self._pause_process(f"agent{host}", duration_s)
+            else:
+                await self._fleet.kill_process(f"agent{host}")
+                await asyncio.sleep(duration_s)
+                await self._fleet.start_agent(host)
+            self._fleet.add_event("agent", start_ns, host=host, action=action)
+
+    async def _run_edits(self, generator):
+        if "edit" in self._enabled_names and self._machines.is_leader:
+            while self._get_elapsed_s() < self._duration_s:
+                await self._editor.edit_inventory(generator)
+                await asyncio.sleep(generator.uniform(0, 0.5))
+
+    async def _run_rule_edits(self, generator):
+        if "edit" in self._enabled_names and self._machines.is_leader:
+            while self._get_elapsed_s() < self._duration_s - 3:
+                await self._editor.toggle_rule()
+                await asyncio.sleep(generator.uniform(1, 3))
 
     async def _run_floods(self, generator):
         flooders = self._shuffle_forever(generator, self._plan.flooders)
@@ -183,27 +233,14 @@ class Faults:
                                       sink_host=self._plan.flooders[0].host)
 
     async def _run_stage_changes(self, generator):
-        """Alternates between a stage that sends Geneve and one that does not."""
         if "stage" not in self._enabled_names or not self._machines.is_leader:
             return
         await self._sleep_until(FIRST_FAULT_S)
-        for stages in itertools.cycle([STAGES[2:], STAGES[:2]]):
+        for run_step in self._rollout.iterate_steps(generator):
             if self._get_elapsed_s() > self._duration_s - 8:
                 return
-            stage, start_ns = generator.choice(stages), self._get_time_ns()
-            await self._change_stage(stage)
-            self._fleet.add_event("stage", start_ns, stage=stage)
+            await run_step()
             await asyncio.sleep(generator.uniform(1.5, 5))
-
-    async def _change_stage(self, stage):
-        """The judge decides whether faults explain a timeout."""
-        while True:
-            start_ns = self._get_time_ns()
-            try:
-                return await self._fleet.run_overlayctl("stage", stage, "--all", "--wait",
-                                                        "--accept-mtu-reduction")
-            except CommandTimeoutError as error:
-                self._fleet.add_event("stage_timeout", start_ns, message=str(error))
 
     async def _run_disk_samples(self, _):
         while self._get_elapsed_s() < self._duration_s:
@@ -215,30 +252,38 @@ class Faults:
             await asyncio.sleep(DISK_SAMPLE_INTERVAL_S)
 
     async def _run_moves(self, track_index, vms):
-        """A guest's memory stays in its recorder, so a VM moves among the hosts of one machine."""
+        """A VM moves among the managed hosts that have its kind of port and its recorder."""
         if "move" not in self._enabled_names:
             return
         generator = random.Random(f"{self._plan.seed}/moves{track_index}")
         hosts = {vm.index: vm.host for vm in vms}
         vm = vms[0]
+        kernel_hosts = self._plan.kernel_hosts
         await self._sleep_until(FIRST_FAULT_S)
         for number in itertools.count():
             vm = vm if generator.random() < 0.25 else generator.choice(vms)
             old_host = hosts[vm.index]
             machine_index = self._plan.get_machine_index(old_host)
-            new_host = hosts[vm.index] = generator.choice([
-                host for host in self._plan.hosts
-                if host != old_host and self._plan.get_machine_index(host) == machine_index])
+            candidates = self._rollout.adopted_hosts if old_host in kernel_hosts else [
+                host for host in self._plan.vhost_hosts
+                if self._plan.get_machine_index(host) == machine_index]
+            if old_host not in candidates or len(candidates) < 2:
+                if self._get_elapsed_s() > self._duration_s:
+                    return
+                await asyncio.sleep(0.1)
+                continue
+            new_host = hosts[vm.index] = generator.choice(sorted(set(candidates) - {old_host}))
             key = f"move/{track_index}/{number}"
-            start_ns = await self._machines.share_result(
-                f"{key}/armed", 0, lambda: self._arm_move(vm, new_host))
-            if start_ns is None:
-                return
-            self._start_move_fault(old_host, new_host, generator)
-            downtime_s = generator.choice([0, 0.02, 0.1, 0.3])
-            await self._machines.share_result(
-                f"{key}/arrived", machine_index,
-                lambda: self._migrate_guest(vm, old_host, new_host, downtime_s, start_ns))
+            with self._rollout.keep_adopted(old_host, new_host):
+                start_ns = await self._machines.share_result(
+                    f"{key}/armed", 0, lambda: self._arm_move(vm, new_host))
+                if start_ns is None:
+                    return
+                self._start_move_fault(old_host, new_host, generator)
+                downtime_s = generator.choice([0, 0.02, 0.1, 0.3])
+                await self._machines.share_result(
+                    f"{key}/arrived", machine_index,
+                    lambda: self._migrate_guest(vm, old_host, new_host, downtime_s, start_ns))
             await asyncio.sleep(generator.uniform(0.2, 4))
 
     async def _arm_move(self, vm, new_host):
@@ -265,8 +310,12 @@ class Faults:
             self._start_host_fault(name, first, generator, delay_s)
 
     async def _migrate_guest(self, vm, old_host, new_host, downtime_s, start_ns):
+        if new_host in self._plan.kernel_hosts:
+            await self._call_recorder("create_port", vm.index, new_host)
         await asyncio.sleep(0.1)
         stop_ns = self._get_time_ns()
         await self._call_recorder("migrate", vm.index, new_host, downtime_s)
         self._fleet.add_event("move", start_ns, vm=vm.index, old_host=old_host, new_host=new_host,
                               stop_ns=stop_ns)
+        if new_host in self._plan.kernel_hosts:
+            await asyncio.sleep(OLD_PORT_LIFETIME_S)

@@ -10,17 +10,20 @@ import socket
 import subprocess
 from pathlib import Path
 
-from plan import (ENVIRONMENT_CAUSES, FLOOD_SINK_COUNT, PATH_DELAYS_US, UNDERLAY_MTU,
-                  get_host_address)
+from plan import (CONTROLLER_NAMES, ENVIRONMENT_CAUSES, ETCD_NAMES, FLOOD_SINK_COUNT,
+                  PATH_DELAYS_US, TENANT_VNIS, UNDERLAY_MTU, VXLAN_OVERHEAD, get_host_address)
 
 WORK_DIRECTORY = Path("/run/promise-check")
 CREDENTIALS_DIRECTORY = WORK_DIRECTORY / "credentials"
-CONTROLLERS = {"controller0": "10.255.0.1", "controller1": "10.255.0.2"}
+CONTROLLERS = {name: f"10.255.0.{number}" for number, name in enumerate(CONTROLLER_NAMES, 1)}
 CONTROLLER_ENDPOINTS = [f"{address}:7400" for address in CONTROLLERS.values()]
-ETCD_ADDRESS = "10.255.1.1"
-CONTROL_ADDRESSES = {**CONTROLLERS, "etcd": ETCD_ADDRESS, "operator": "10.255.2.1"}
+ETCD_MEMBERS = {name: f"10.255.1.{number}" for number, name in enumerate(ETCD_NAMES, 1)}
+CONTROL_ADDRESSES = {**CONTROLLERS, **ETCD_MEMBERS, "operator": "10.255.2.1"}
 GATEWAY_MAC = "02:00:a9:fe:00:01"
 READY_TIMEOUT_S = 20
+ADOPTED_RECEIVE_PORT = 14789
+OPERATOR_OPTIONS = ("--controller", ",".join(CONTROLLER_ENDPOINTS),
+                    "--credentials", CREDENTIALS_DIRECTORY / "operator")
 OVERFLOW_SAMPLING_NS = 200_000_000
 PROBE_PROGRAM = Path(__file__).resolve().with_name("environment_probes.py")
 
@@ -49,13 +52,19 @@ def get_runtime_directory(host):
     return get_host_directory(host) / "run"
 
 
+def list_adoption_options(host):
+    return ["--host", f"h{host}", "--runtime-directory", get_runtime_directory(host),
+            "--config", get_host_directory(host) / "overlayd.toml"]
+
+
 def get_probe_addresses(machine_index):
     return {f"probe-{role}{machine_index}": f"10.254.{machine_index}.{number}"
             for number, role in enumerate(["send", "receive"], 1)}
 
 
 def enter_namespace(name):
-    return ["nsenter", f"--net=/run/netns/{name}"]
+    """Also mounts that namespace's /sys."""
+    return ["ip", "netns", "exec", name]
 
 
 async def run_command(*arguments):
@@ -78,6 +87,8 @@ class Fleet:
         self.plan = plan
         self.machines = machines
         self.hosts = [host for host in plan.hosts if plan.get_machine_index(host) == machines.index]
+        self.old_build_hosts = [host for host in self.hosts
+                                if host % 2 == 1 and host in plan.vhost_hosts]
         self.events = []
         self.processes = {}
         self.options = options
@@ -91,10 +102,13 @@ class Fleet:
         self.events.append({"type": event_type, "start_ns": start_ns or end_ns, "end_ns": end_ns,
                             **keys})
 
+    def get_uplink(self, host):
+        return "udp" if host in self.plan.kernel_hosts else self.options.uplink
+
     def _get_program(self, name):
         return self.options.bin_directory / name
 
-    async def start(self):
+    async def start_underlay(self):
         control_names = list(CONTROL_ADDRESSES) if self.machines.is_leader else []
         for name in [*(f"h{host}" for host in self.hosts), *control_names,
                      *get_probe_addresses(self.machines.index)]:
@@ -105,9 +119,13 @@ class Fleet:
         await self._start_fabric()
         await self._start_probes()
         await self._create_flood_sinks()
+        await asyncio.gather(*map(self._create_bridges, self.plan.kernel_hosts))
+
+    async def start_programs(self):
         await self.machines.share_result("control-plane", 0, self._start_control_plane)
-        await asyncio.gather(*(self.start_host(host, is_old_build=host % 2 == 1)
-                               for host in self.hosts))
+        await asyncio.gather(*(self.start_host(host, is_old_build=host in self.old_build_hosts)
+                               for host in self.hosts),
+                             *map(self.start_agent, self.plan.kernel_hosts))
 
     async def _create_credentials(self):
         await check_command(self._get_program("overlayctl"), "credentials", CREDENTIALS_DIRECTORY,
@@ -125,7 +143,9 @@ class Fleet:
             (directory / name).write_text(credentials[name])
         uplink = {"udp": "", "af-xdp": f'interface = "eth0"\nnext_hop_mac = "{GATEWAY_MAC}"',
                   "vhost-user": f'socket_paths = ["{directory}/uplink.sock"]\n'
-                                f'next_hop_mac = "{GATEWAY_MAC}"'}[self.options.uplink]
+                                f'next_hop_mac = "{GATEWAY_MAC}"'}[self.get_uplink(host)]
+        if host in self.plan.kernel_hosts:
+            uplink = f"vxlan_receive_port = {ADOPTED_RECEIVE_PORT}"
         (directory / "overlayd.toml").write_text(f"""name = "h{host}"
 address = "{get_host_address(host)}"
 control_key_file = "control.key"
@@ -139,9 +159,27 @@ ca_file = "ca.pem"
 certificate_file = "certificate.pem"
 key_file = "key.pem"
 [uplink]
-type = "{self.options.uplink}"
+type = "{self.get_uplink(host)}"
 {uplink}
 """)
+
+    async def _create_bridges(self, host):
+        """Each network gets a bridge and a learning VXLAN device that floods to all such hosts."""
+        for network, vni in TENANT_VNIS.items():
+            batch_path = get_host_directory(host) / "bridge.batch"
+            batch_path.write_text(f"""link add br-{network} type bridge mcast_snooping 0
+link add vx-{network} mtu {UNDERLAY_MTU - VXLAN_OVERHEAD} master br-{network} type vxlan \
+  id {vni} local {get_host_address(host)} dstport 4789
+link set br-{network} addrgenmode none
+link set vx-{network} addrgenmode none
+link set br-{network} up
+link set vx-{network} up
+""")
+            await check_command("ip", "-netns", f"h{host}", "-batch", batch_path)
+            batch_path.write_text("".join(
+                f"fdb append 00:00:00:00:00:00 dev vx-{network} dst {get_host_address(peer)}\n"
+                for peer in self.plan.kernel_hosts if peer != host))
+            await check_command("bridge", "-netns", f"h{host}", "-batch", batch_path)
 
     async def _create_flood_sinks(self):
         if (host := self.plan.flooders[0].host) in self.hosts:
@@ -156,8 +194,8 @@ type = "{self.options.uplink}"
         endpoints = [{"name": f"h{host}", "address": get_host_address(host),
                       "machine_index": self.plan.get_machine_index(host)}
                      for host in self.plan.hosts]
-        if self.options.uplink == "vhost-user":
-            for host in self.hosts:
+        for host in self.hosts:
+            if self.get_uplink(host) == "vhost-user":
                 endpoints[host]["vhost_user_socket"] = f"{get_host_directory(host)}/uplink.sock"
         endpoints += [{"name": name, "address": address, "machine_index": 0}
                       for name, address in CONTROL_ADDRESSES.items()]
@@ -191,6 +229,7 @@ type = "{self.options.uplink}"
                      for other in range(self.machines.count)]
         for name, arguments in {
             "cpu-stop": [PROBE_PROGRAM, "cpus"],
+            "rtnl": [PROBE_PROGRAM, "rtnl"],
             "cpu-wait": [self._get_program("overlay-scheduling-monitor"), "--output",
                          WORK_DIRECTORY / "cpu-wait.txt"],
             "underlay": [*enter_namespace(receiver), PROBE_PROGRAM, "receive"],
@@ -220,33 +259,55 @@ type = "{self.options.uplink}"
         return reply
 
     async def _start_control_plane(self):
-        await self.start_control_node("etcd")
+        await asyncio.gather(*map(self.start_control_node, ETCD_MEMBERS))
         await asyncio.gather(*map(self.start_control_node, CONTROLLERS))
         inventory_path = WORK_DIRECTORY / "inventory.toml"
         inventory_path.write_text(self.plan.format_inventory())
         await self.run_overlayctl("apply", inventory_path, "--accept-mtu-reduction")
 
     async def start_control_node(self, name):
-        if name == "etcd":
-            url = f"http://{ETCD_ADDRESS}:2379"
-            arguments = ["etcd", "--data-dir", WORK_DIRECTORY / "etcd", "--logger", "zap",
-                         "--log-level", "warn", "--listen-client-urls", url,
-                         "--advertise-client-urls", url]
+        if name in ETCD_MEMBERS:
+            url, peer_url = (f"http://{ETCD_MEMBERS[name]}:{port}" for port in (2379, 2380))
+            arguments = ["etcd", "--name", name, "--data-dir", WORK_DIRECTORY / name,
+                         "--logger", "zap", "--log-level", "warn", "--listen-client-urls", url,
+                         "--advertise-client-urls", url, "--listen-peer-urls", peer_url,
+                         "--initial-advertise-peer-urls", peer_url, "--initial-cluster",
+                         ",".join(f"{member}=http://{address}:2380"
+                                  for member, address in ETCD_MEMBERS.items())]
         else:
-            arguments = [self._get_program("overlay-controller"), "--etcd", f"{ETCD_ADDRESS}:2379",
+            (WORK_DIRECTORY / name).mkdir(exist_ok=True)
+            arguments = [self._get_program("overlay-controller"), "--etcd",
+                         ",".join(f"{address}:2379" for address in ETCD_MEMBERS.values()),
+                         "--state-directory", WORK_DIRECTORY / name,
                          "--etcd-plaintext", "--listen", f"{CONTROLLERS[name]}:7400",
                          "--credentials", CREDENTIALS_DIRECTORY / "controller"]
         await self._start_service(name, arguments)
 
+    async def try_overlayctl(self, *arguments, timeout_s=30):
+        """Returns the exit status and the output."""
+        return await self._run_operator_command("operator", "overlayctl", *arguments,
+                                                "--timeout", str(timeout_s))
+
+    async def try_owner_change(self, command, host):
+        """Runs `take-over` or `hand-back`, and returns the exit status and the output."""
+        return await self._run_operator_command(f"h{host}", "overlay-adopt", command,
+                                                *list_adoption_options(host), "--timeout", "30")
+
+    async def _run_operator_command(self, namespace, program, *arguments):
+        start_ns = self.machines.get_time_ns()
+        status, output = await run_command(*enter_namespace(namespace), self._get_program(program),
+                                           *arguments, *OPERATOR_OPTIONS)
+        with (self.options.output_directory / "operator.log").open("a") as log:
+            print(start_ns, self.machines.get_time_ns(), program, *arguments, f"-> {status}",
+                  "" if arguments[0] == "export" and status == 0 else output, file=log)
+        return status, output
+
     async def run_overlayctl(self, *arguments):
         """Repeats a command that found no controller, which may or may not have taken effect."""
         for _ in range(5):
-            status, output = await run_command(
-                *enter_namespace("operator"), self._get_program("overlayctl"), *arguments,
-                "--controller", ",".join(CONTROLLER_ENDPOINTS), "--timeout", "30",
-                "--credentials", CREDENTIALS_DIRECTORY / "operator")
+            status, output = await self.try_overlayctl(*arguments)
             if status == 0:
-                return
+                return output
             if status != 1:
                 break
             await asyncio.sleep(1)
@@ -260,6 +321,14 @@ type = "{self.options.uplink}"
             program = self.options.previous_release / "overlayd"
         await self._start_service(f"h{host}", [
             program, "--config", get_host_directory(host) / "overlayd.toml", *arguments])
+
+    async def start_agent(self, host):
+        """It takes the controllers and the host's credentials from overlayd.toml."""
+        directory = get_host_directory(host)
+        await self._start_service(f"agent{host}", [
+            self._get_program("overlay-adopt"), "agent", "--config", directory / "overlayd.toml",
+            "--runtime-directory", get_runtime_directory(host),
+            "--agent-directory", directory / "agent"], namespace=f"h{host}")
 
     async def hand_over(self, host):
         old_process = self.processes[f"h{host}"]
@@ -276,10 +345,10 @@ type = "{self.options.uplink}"
 
     async def count_receive_drops(self, host):
         """The packets that found the host's uplink queue full. The fabric counts for all hosts."""
-        if self.options.uplink == "vhost-user":
+        if self.get_uplink(host) == "vhost-user":
             counters = (await self.send_fabric_command("get_counters"))["counters"]
             return counters["dropped"]["undeliverable"]
-        if self.options.uplink == "af-xdp":
+        if self.get_uplink(host) == "af-xdp":
             output = await check_command("ip", "-netns", f"h{host}", "-json", "-stats", "link",
                                          "show", "eth0")
             return json.loads(output)[0]["stats64"]["rx"]["dropped"]
@@ -312,12 +381,12 @@ type = "{self.options.uplink}"
         for watcher in self._exit_watchers.values():
             watcher.cancel()
 
-    async def _start_service(self, name, arguments):
+    async def _start_service(self, name, arguments, namespace=None):
         """Returns once the process has sent READY=1."""
         socket_path = str(WORK_DIRECTORY / f"notify{next(self._numbers)}.sock")
         with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as listener:
             listener.bind(socket_path)
-            await self._spawn(name, [*enter_namespace(name), *arguments],
+            await self._spawn(name, [*enter_namespace(namespace or name), *arguments],
                               env={**os.environ, "NOTIFY_SOCKET": socket_path})
             try:
                 async with asyncio.timeout(READY_TIMEOUT_S):

@@ -4,11 +4,15 @@ import collections
 import functools
 import itertools
 
+from edit_judge import check_edits
 from environment import Environment
-from plan import (BROADCAST, DENIED_DESTINATION_TAG, DENIED_SOURCE_TAG, KIND_FRAME, KIND_SUSPECTED,
-                  KIND_UNKNOWN, RECEIVED_ROW_LENGTH, SENT_ROW_LENGTH, STAGES, iterate_rows)
-from ways import (OUTAGE_TYPES, RECOVERY_NS, SECOND_NS, Way, has_overlap, merge_intervals,
-                  select_events)
+from ownership import list_unmanaged_intervals
+from plan import (BROADCAST, CONTROLLER_NAMES, ETCD_NAMES, KIND_FRAME, KIND_HOST_STACK,
+                  KIND_SUSPECTED, KIND_UNKNOWN, RECEIVED_ROW_LENGTH, SENT_ROW_LENGTH, STAGES,
+                  iterate_rows)
+from policy import Permission, Policy
+from ways import (OUTAGE_TYPES, PATH_FAULT_TYPES, RECOVERY_NS, SECOND_NS, SLOW_RETIREMENT_NS, Way,
+                  has_overlap, merge_intervals, select_events)
 
 # P7's 10 ms, the 28 round trips of a move beside a small MTU, and a polling recorder.
 DELAY_ALLOWANCE_NS = 150_000_000
@@ -20,7 +24,7 @@ BARRIERS = {"legacy": "committed", "expanded": "committed", "switched": "contrac
 MAX_EXAMPLE_COUNT = 4
 # P7's 10 ms and the 6 round trips of a lease, a drain and a probe.
 MIN_ATTRIBUTED_DELAY_NS = 34_000_000
-MEASUREMENT_TYPES = ("disk", "stall", "environment")
+MEASUREMENT_TYPES = ("disk", "stall", "environment", "export")
 
 
 def format_delays(delays_ns):
@@ -56,32 +60,48 @@ class Judge:
         self._stalls = [(event["start_ns"], event["end_ns"])
                         for event in select_events(record.events, "stall")]
         self._get_way = functools.cache(
-            lambda source, destination: Way(self._events, self._vms[source],
+            lambda source, destination: Way(record.plan, self._events, self._vms[source],
                                             self._vms[destination]))
         self._peers = [[peer.index for peer in record.plan.list_peers(vm)] for vm in self._vms]
         self._sent = {row[1:3]: row for row in iterate_rows(record.sent, SENT_ROW_LENGTH)}
         self._arrivals, self._signals, self._suspected = {}, {}, set()
+        self._policy = Policy(self._vms, self._events)
+        self._unmanaged_intervals = [list_unmanaged_intervals(self._events, record.plan, host)
+                                     for host in record.plan.hosts]
         self._verdict = Verdict()
 
     def judge_record(self):
         self._check_receptions()
         for row in self._sent.values():
             for destination in self._peers[row[1]] if row[3] == BROADCAST else [row[3]]:
-                if self._is_denied(row[1], destination):
-                    self._verdict.counts["denied"] += 1
-                else:
-                    self._check_copy(row, destination)
+                self._check_permission(row, destination)
         self._check_stages()
         self._check_stage_timeouts()
+        self._check_refusals()
+        check_edits(self._record.plan, self._events, self._verdict)
         for event in select_events(self._events, "failure"):
             self._verdict.add_violation("operation failed", event["message"], event["start_ns"])
         if not self._arrivals:
             self._verdict.add_violation("operation failed", "no frame was delivered", 0)
         return self._verdict
 
-    def _is_denied(self, source, destination):
-        return (DENIED_SOURCE_TAG in self._vms[source].tags
-                and DENIED_DESTINATION_TAG in self._vms[destination].tags)
+    def _check_permission(self, row, destination):
+        sent_ns, source, number = row[:3]
+        way = self._get_way(source, destination)
+        arrival_ns = self._arrivals.get((source, number, destination))
+        permission = self._policy.get_permission(
+            row, destination, way,
+            lambda: arrival_ns or self._get_due_time_ns(way, sent_ns, DELAY_ALLOWANCE_NS))
+        if permission is Permission.ALLOWED:
+            self._check_copy(row, destination)
+        elif permission is Permission.UNDEFINED:
+            self._verdict.counts["with an undefined permission"] += 1
+        elif arrival_ns is None:
+            self._verdict.counts["denied"] += 1
+        elif has_overlap(way.unmanaged_destinations, sent_ns, arrival_ns):
+            self._verdict.counts["denied, but delivered by an unmanaged host"] += 1
+        else:
+            self._report("P2 rule bypassed", row, destination)
 
     def _describe_copy(self, row, receiver):
         sent_ns, source, number, destination, flow, ip_size, _ = row
@@ -104,6 +124,8 @@ class Judge:
             if kind == KIND_UNKNOWN or row is None:
                 self._verdict.add_violation("P2 foreign frame", self._vms[receiver].name, time_ns,
                                             f"kind {kind}, value {value:#x}")
+            elif kind == KIND_HOST_STACK:
+                self._check_host_stack(row, receiver, time_ns)
             elif kind != KIND_FRAME:
                 if receiver != source:
                     self._report("P2 misdelivered", row, receiver, ", its signal")
@@ -112,13 +134,14 @@ class Judge:
                 else:
                     self._signals.setdefault((source, number), (time_ns, value))
             elif receiver not in (self._peers[source] if row[3] == BROADCAST else [row[3]]):
-                self._report("P2 misdelivered", row, receiver)
-            elif self._is_denied(source, receiver):
-                self._report("P2 rule bypassed", row, receiver)
+                if not (receiver in self._peers[source] and has_overlap(
+                        self._get_way(source, receiver).unmanaged_destinations, row[0], time_ns)):
+                    self._report("P2 misdelivered", row, receiver)
             elif (source, number, receiver) in self._arrivals:
                 self._report("P6 duplicated", row, receiver)
             else:
                 self._arrivals[source, number, receiver] = time_ns
+                self._policy.add_arrival(row, receiver, time_ns)
                 if value != row[6]:
                     self._report("P6 corrupted", row, receiver)
                 flow = (source, receiver, row[3], row[4])
@@ -127,6 +150,13 @@ class Judge:
                                  f", after frame {highest_numbers[flow]}")
                 else:
                     highest_numbers[flow] = number
+
+    def _check_host_stack(self, row, host, time_ns):
+        if has_overlap(self._unmanaged_intervals[host], row[0], time_ns):
+            self._verdict.counts["at an unmanaged host's stack"] += 1
+        else:
+            self._verdict.add_violation("P2 host stack", f"h{host}", row[0],
+                                        f"frame {row[2]} of {self._vms[row[1]].name}")
 
     def _get_due_time_ns(self, way, sent_ns, allowance_ns):
         due_ns = way.get_due_time_ns(sent_ns, allowance_ns)
@@ -140,7 +170,7 @@ class Judge:
         arrival_ns = self._arrivals.get((source, number, destination))
         signal = self._signals.get((source, number))
         verdict.counts["expected"] += 1
-        if signal:
+        if signal and not has_overlap(way.unmanaged_sources, sent_ns, sent_ns):
             self._check_signal(row, destination, way, *signal, arrival_ns is not None)
         if arrival_ns is not None:
             verdict.counts["delivered"] += 1
@@ -174,6 +204,9 @@ class Judge:
         sent_ns, source, number, _, _, ip_size, _ = row
         due_ns = self._get_due_time_ns(way, sent_ns, DELAY_ALLOWANCE_NS)
         may_be_too_big = ip_size > way.get_lowest_mtu(sent_ns, due_ns)
+        if may_be_too_big and way.may_drop_oversize_frame(ip_size, sent_ns, due_ns):
+            self._verdict.excused_losses["size at an unmanaged host"] += 1
+            return
         if may_be_too_big:
             due_ns = self._get_due_time_ns(way, sent_ns, SIGNAL_ALLOWANCE_NS)
         if cause := way.find_loss_cause(sent_ns, due_ns):
@@ -204,7 +237,9 @@ class Judge:
         for command, following in itertools.zip_longest(commands, commands[1:]):
             for sample in samples:
                 if (command["end_ns"] < sample["start_ns"]
-                        and (not following or sample["end_ns"] < following["start_ns"])):
+                        and (not following or sample["end_ns"] < following["start_ns"])
+                        and not has_overlap(self._unmanaged_intervals[sample["host"]],
+                                            command["end_ns"], sample["end_ns"])):
                     self._verdict.counts["confirmed stages read from disk"] += 1
                     if sample["stage"] != command["stage"]:
                         self._verdict.add_violation(
@@ -220,7 +255,7 @@ class Judge:
         """P4 lets a rollout stall, but only while a host or the control plane is unavailable."""
         faults = select_events(self._events, *OUTAGE_TYPES) + [
             fault for fault in select_events(self._events, "control")
-            if "etcd" in fault["names"] or len(fault["names"]) > 1]
+            if len(fault["names"]) > 1 or fault["names"][0] not in CONTROLLER_NAMES + ETCD_NAMES]
         outages = merge_intervals((fault["start_ns"], fault["end_ns"] + RECOVERY_NS)
                                   for fault in faults)
         for timeout in select_events(self._events, "stage_timeout"):
@@ -228,6 +263,16 @@ class Judge:
                        for start_ns, end_ns in outages):
                 self._verdict.add_violation("operation failed", timeout["message"],
                                             timeout["start_ns"])
+
+    def _check_refusals(self):
+        """An owner change needs the control plane, every peer, and the end of its host's moves."""
+        causes = [(event["start_ns"], event["end_ns"] + SLOW_RETIREMENT_NS)
+                  for event in select_events(self._events, *OUTAGE_TYPES, *PATH_FAULT_TYPES,
+                                             "handover", "control", "agent", "move")]
+        for refusal in select_events(self._events, "refusal"):
+            if not has_overlap(causes, refusal["start_ns"], refusal["end_ns"]):
+                self._verdict.add_violation("operation failed", refusal["message"],
+                                            refusal["start_ns"])
 
     def _check_barrier(self, first, second, samples):
         for other in samples:
@@ -280,4 +325,4 @@ def format_fault_log(record):
                  else f"{key}={record.plan.vms[value].name if key == 'vm' else value}"
                  for key, value in event.items()) + "\n"
         for event in sorted(record.events, key=lambda event: event["start_ns"])
-        if event["type"] not in MEASUREMENT_TYPES)
+        if event["type"] not in (*MEASUREMENT_TYPES, "edit"))

@@ -6,7 +6,7 @@ import itertools
 import pytest
 
 from judge import Judge, format_verdict
-from plan import BROADCAST, KIND_FRAME, KIND_TOO_BIG, KIND_UNKNOWN, Plan, Record
+from plan import BROADCAST, ETCD_NAMES, KIND_FRAME, KIND_TOO_BIG, KIND_UNKNOWN, Plan, Record
 
 PLAN = Plan(1, 1)
 SOURCE, DENIED_SOURCE, DESTINATION = PLAN.vms[:3]
@@ -74,7 +74,7 @@ CASES = {
     "lost in a handover": (LOST, [send()], [], [make_event("handover", 9, 11, host=SOURCE.host)]),
     "lost in a flood": (LOST, [send()], [], [make_event("flood", 9, 11, host=SOURCE.host)]),
     "lost without controllers": (LOST, [send()], [],
-                                 [make_event("control", 9, 11, names=["etcd"])]),
+                                 [make_event("control", 9, 11, names=ETCD_NAMES[:2])]),
     "lost in a partition": (LOST, [send()], [], [make_event("partition", 9, 11, pairs=FORWARD)]),
     "lost in a partition before a reverse cut": (None, [send()], [], [
         make_event("partition", 9, 11, pairs=FORWARD),
@@ -108,12 +108,14 @@ CASES = {
                         [SWITCHED, make_disk_sample(3, 0, "expanded")]),
     "stage timeout in continuous outages": (None, [], [], [
         STAGE_TIMEOUT, make_event("kill", 19, 30, host=0),
-        make_event("control", 30.5, 50, names=["etcd"])]),
+        make_event("control", 30.5, 50, names=ETCD_NAMES[:2])]),
     "stage timeout despite a gap": ("operation failed", [], [], [
         STAGE_TIMEOUT, make_event("kill", 19, 30, host=0),
-        make_event("control", 31.1, 50, names=["etcd"])]),
+        make_event("control", 31.1, 50, names=ETCD_NAMES[:2])]),
     "stage timeout with one controller left": ("operation failed", [], [], [
         STAGE_TIMEOUT, make_event("control", 19, 50, names=["controller0"])]),
+    "stage timeout with two etcd members left": ("operation failed", [], [], [
+        STAGE_TIMEOUT, make_event("control", 19, 50, names=["etcd0"])]),
     "stage timeout beside a flood": ("operation failed", [], [], [
         STAGE_TIMEOUT, make_event("flood", 19, 50, host=BYSTANDER)]),
     "barrier passed": ("P4 barrier passed", [], [], [

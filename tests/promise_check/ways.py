@@ -3,7 +3,8 @@
 import itertools
 import math
 
-from plan import LOSS_REPAIR_NETWORK, STAGES, UNDERLAY_MTU
+from ownership import list_unmanaged_intervals
+from plan import LOSS_REPAIR_NETWORK, STAGES, UNDERLAY_MTU, VXLAN_OVERHEAD
 
 SECOND_NS = 1_000_000_000
 RECOVERY_NS = SECOND_NS
@@ -16,7 +17,6 @@ GAP_TIMEOUT_NS = SECOND_NS // 2
 RETIREMENT_NS = SECOND_NS
 SLOW_RETIREMENT_NS = 6 * SECOND_NS
 MTU_RISE_NS = 3 * SECOND_NS
-VXLAN_OVERHEAD = 50
 SEQUENCE_OPTION_SIZE = 12
 MAX_LOCAL_IP_SIZE = 9202
 CRASH_TYPES = ("kill", "reboot")
@@ -87,17 +87,42 @@ def list_residences(events, vm):
     return residences + [(start_ns, math.inf, host)]
 
 
+def list_unmanaged_stays(events, plan, residences):
+    """Returns the times at which a VM with these `residences` may be on an unmanaged host."""
+    return [(max(start_ns, first_ns), min(end_ns, last_ns))
+            for first_ns, last_ns, host in residences
+            for start_ns, end_ns in list_unmanaged_intervals(events, plan, host)
+            if first_ns <= end_ns and start_ns <= last_ns]
+
+
+def is_idle_daemon_fault(events, plan, event):
+    """A fault of an unmanaged host's overlayd is on no frame's way."""
+    return event["type"] in (*CRASH_TYPES, "pause") and any(
+        start_ns <= event["start_ns"] and event["end_ns"] <= end_ns for start_ns, end_ns
+        in list_unmanaged_intervals(events, plan, event["host"], is_certain=True))
+
+
 class Way:
     """Handovers, stages, floods, the control plane and other hosts allow nothing."""
 
-    def __init__(self, events, source, destination):
+    def __init__(self, plan, events, source, destination):
         self._source = source
         self._sources = list_residences(events, source)
         self._destinations = list_residences(events, destination)
         self._geneve_intervals = list_stage_intervals(events, "switched")
+        self.unmanaged_sources, self.unmanaged_destinations = (
+            list_unmanaged_stays(events, plan, residences)
+            for residences in (self._sources, self._destinations))
+        self.unmanaged_ends = self.unmanaged_sources + self.unmanaged_destinations
         self._small_mtus, self.crashes, self._losses = [], [], []
+        self.connection_resets = [
+            (event["start_ns"], event["end_ns"]) for event in events
+            if event["type"] in ("reboot", "take_over")
+            and event["host"] in self.list_hosts(event["start_ns"], event["end_ns"])[1]]
         outages, delays, path_faults, partitions, blockers = [], [], [], [], []
         for event in events:
+            if is_idle_daemon_fault(events, plan, event):
+                continue
             for start_ns, is_forward in self._find_contacts(event):
                 interval = (start_ns, event["end_ns"])
                 if event["type"] in OUTAGE_TYPES:
@@ -120,10 +145,17 @@ class Way:
         downtimes = [(move["stop_ns"], move["end_ns"]) for move in select_events(events, "move")
                      if move["vm"] in (source.index, destination.index)]
         self._losses += select_stacked_faults(partitions, blockers)
+        # Nothing acknowledges the frames from or to an unmanaged host, so none is sent again.
+        self._losses += [
+            (max(start_ns, first_ns), min(end_ns, last_ns), f"{cause} at an unmanaged host")
+            for start_ns, end_ns, cause in partitions + path_faults if cause != "filter"
+            for first_ns, last_ns in self.unmanaged_ends
+            if first_ns <= end_ns and start_ns <= last_ns]
         self._add_path_losses(select_stacked_faults(path_faults, blockers), outages + downtimes)
         self._losses += [(start_ns, end_ns, "timeout")
                          for start_ns, end_ns in merge_intervals(outages, GUEST_RECOVERY_NS)
                          if end_ns - start_ns >= MIN_TIMEOUT_NS]
+        self.connection_resets += [loss for loss in self._losses if loss[2] == "timeout"]
         self.blockages = merge_intervals(
             delays + [(start_ns, end_ns + GUEST_RECOVERY_NS) for start_ns, end_ns in downtimes])
 
@@ -177,7 +209,14 @@ class Way:
         return [[host for first, last, host in residences if first <= end_ns and start_ns <= last]
                 for residences in (self._sources, self._destinations)]
 
-    def get_lowest_mtu(self, start_ns, end_ns):
+    def may_drop_oversize_frame(self, ip_size, sent_ns, due_ns):
+        """A kernel gives no signal, and no probe measures the path to an unmanaged host."""
+        return has_overlap(self.unmanaged_sources, sent_ns, due_ns) or (
+            self.get_lowest_mtu(sent_ns, due_ns, may_have_options=False) < ip_size
+            <= UNDERLAY_MTU - VXLAN_OVERHEAD
+            and has_overlap(self.unmanaged_destinations, sent_ns, due_ns))
+
+    def get_lowest_mtu(self, start_ns, end_ns, may_have_options=True):
         """Returns the largest IP packet that fits whichever path and format may be in use."""
         if len(set(itertools.chain(*self.list_hosts(start_ns, end_ns)))) == 1:
             return MAX_LOCAL_IP_SIZE
@@ -186,5 +225,5 @@ class Way:
         options_size = 4 + 4 * len(self._source.tags) if self._source.tags else 0
         if self._source.network == LOSS_REPAIR_NETWORK:
             options_size += SEQUENCE_OPTION_SIZE
-        has_options = has_overlap(self._geneve_intervals, start_ns, end_ns)
+        has_options = may_have_options and has_overlap(self._geneve_intervals, start_ns, end_ns)
         return underlay_mtu - VXLAN_OVERHEAD - (options_size if has_options else 0)
