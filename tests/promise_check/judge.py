@@ -134,9 +134,7 @@ class Judge:
                 else:
                     self._signals.setdefault((source, number), (time_ns, value))
             elif receiver not in (self._peers[source] if row[3] == BROADCAST else [row[3]]):
-                if not (receiver in self._peers[source] and has_overlap(
-                        self._get_way(source, receiver).unmanaged_destinations, row[0], time_ns)):
-                    self._report("P2 misdelivered", row, receiver)
+                self._check_flooded_copy(row, receiver, time_ns)
             elif (source, number, receiver) in self._arrivals:
                 self._report("P6 duplicated", row, receiver)
             else:
@@ -150,6 +148,17 @@ class Judge:
                                  f", after frame {highest_numbers[flow]}")
                 else:
                     highest_numbers[flow] = number
+
+    def _check_flooded_copy(self, row, receiver, time_ns):
+        """A Linux bridge floods a unicast frame within its network, where the rules still apply."""
+        if (receiver not in self._peers[row[1]]
+                or self._vms[receiver].host not in self._record.plan.kernel_hosts):
+            self._report("P2 misdelivered", row, receiver)
+            return
+        way = self._get_way(row[1], receiver)
+        if (self._policy.get_permission(row, receiver, way, lambda: time_ns) is Permission.DENIED
+                and not has_overlap(way.unmanaged_destinations, row[0], time_ns)):
+            self._report("P2 rule bypassed", row, receiver, ", flooded")
 
     def _check_host_stack(self, row, host, time_ns):
         if has_overlap(self._unmanaged_intervals[host], row[0], time_ns):

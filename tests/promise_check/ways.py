@@ -14,6 +14,8 @@ DETECTION_NS = 2 * SECOND_NS
 # The shortest documented timeout that discards frames is 4 s, for a move's old host.
 MIN_TIMEOUT_NS = 4 * SECOND_NS
 GAP_TIMEOUT_NS = SECOND_NS // 2
+# docs/limits.md: a shorter outage can end before the lanes pause.
+BRIEF_OUTAGE_NS = 600_000_000
 RETIREMENT_NS = SECOND_NS
 SLOW_RETIREMENT_NS = 6 * SECOND_NS
 MTU_RISE_NS = 3 * SECOND_NS
@@ -145,6 +147,10 @@ class Way:
         downtimes = [(move["stop_ns"], move["end_ns"]) for move in select_events(events, "move")
                      if move["vm"] in (source.index, destination.index)]
         self._losses += select_stacked_faults(partitions, blockers)
+        if source.host in plan.kernel_hosts and source.network != LOSS_REPAIR_NETWORK:
+            self._losses += [(start_ns, end_ns, "brief partition")
+                             for start_ns, end_ns, _ in partitions
+                             if end_ns - start_ns < BRIEF_OUTAGE_NS]
         # Nothing acknowledges the frames from or to an unmanaged host, so none is sent again.
         self._losses += [
             (max(start_ns, first_ns), min(end_ns, last_ns), f"{cause} at an unmanaged host")
