@@ -39,6 +39,7 @@ void add_incus_interfaces(const std::filesystem::path& directory, DomainInterfac
     if (settings.contains("hwaddr") || settings.contains("host_name")) {
       continue;
     }
+    const auto uuid = settings.find("volatile.uuid");
     for (const auto& [key, name] : settings) {
       if (!key.starts_with("volatile.") || !key.ends_with(kNameSuffix)) {
         continue;
@@ -49,7 +50,8 @@ void add_incus_interfaces(const std::filesystem::path& directory, DomainInterfac
         interfaces[name] = {.domain_name = entry.path().filename(),
                             .mac = *mac,
                             .tags = DomainTags(),
-                            .is_from_libvirt = false};
+                            .is_from_libvirt = false,
+                            .uuid = uuid != settings.end() ? uuid->second : ""};
       }
     }
   }

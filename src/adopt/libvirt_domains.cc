@@ -58,7 +58,11 @@ DomainInterfaces read_domain_interfaces(const std::filesystem::path& directory) 
     for (const pugi::xml_node interface : domain.child("devices").children("interface")) {
       if (const auto mac = common::parse_mac(interface.child("mac").attribute("address").value())) {
         interfaces[interface.child("target").attribute("dev").value()] = {
-            domain.child_value("name"), *mac, parse_migration_role(status), parse_tags(domain)};
+            .domain_name = domain.child_value("name"),
+            .mac = *mac,
+            .migration_role = parse_migration_role(status),
+            .tags = parse_tags(domain),
+            .uuid = domain.child_value("uuid")};
       }
     }
   }

@@ -28,6 +28,8 @@ struct DomainInterface {
   /// From the domain's metadata. Absent if they are invalid.
   std::optional<DomainTags> tags;
   bool is_from_libvirt = true;
+  /// Empty if it is unknown.
+  std::string uuid = {};
 };
 
 /// By the name of the interface's device on the host.

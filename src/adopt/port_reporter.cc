@@ -12,6 +12,7 @@
 #include "common/address.h"
 #include "inventory/reported_port.h"
 #include "inventory/validation.h"
+#include "wire/flow_hash.h"
 #include "wire/udp_port.h"
 
 namespace overlay::adopt {
@@ -49,6 +50,15 @@ uint64_t load_claimed_mac(bridge::SteeringSlot& slot) {
   return bridge::load_shared(slot.claimed_mac) & bridge::kMacMask;
 }
 
+/// Returns 0 for an empty `uuid`.
+uint64_t hash_uuid(std::string_view uuid) {
+  uint64_t hash = 0;
+  for (const char character : uuid) {
+    hash = wire::mix_bits(hash + character);
+  }
+  return hash;
+}
+
 schema::ReportedPort make_port(uint32_t vni, const DiscoveredPort& discovered) {
   schema::ReportedPort port;
   port.mutable_vm()->set_vni(vni);
@@ -61,6 +71,7 @@ schema::ReportedPort make_port(uint32_t vni, const DiscoveredPort& discovered) {
   }
   if (const DomainInterface* domain = discovered.domain) {
     port.set_has_domain(true);
+    port.set_guest_id(hash_uuid(domain->uuid));
     if (domain->migration_role == MigrationRole::kSource) {
       port.set_state(schema::PORT_STATE_LEAVING);
     }

@@ -526,24 +526,24 @@ class ChangePlanner {
         (current->name() == vm.name() || get_final_location(*current) == host.address()) &&
         std::ranges::all_of(get_locations(*current), is_kept)) {
       copy_placement(*current, vm);
+      vm.set_guest_id(current->guest_id());
       erase_former_hosts(vm, std::not_fn(is_kept));
       relocate_vm(*current, vm, host, MoveKind::kListed);
     } else if (!recover_move(vm, host)) {
       // A lagging host may have an earlier location of this VNI and MAC, which must be superseded.
       vm.set_version(revision_);
       vm.set_run_version(is_recovery_ ? 0 : revision_);
-      set_origin(vm);
+      set_origin(vm, inventory_.find_last_host(vm));
     }
     return vm;
   }
 
-  /// Call when `vm` has got its host without a live move.
-  void set_origin(schema::Vm& vm) const {
+  /// Call when `vm` has got its host without a live move. Its guest has run on `origin`, or that is
+  /// null.
+  void set_origin(schema::Vm& vm, const HostEntry* origin) const {
     const NetworkEntry* network = inventory_.find_network(vm.vni());
-    const HostEntry* origin = network != nullptr && network->network.stateful() && !is_recovery_
-                                  ? inventory_.find_last_host(vm.vni(), vm.mac())
-                                  : nullptr;
-    const bool has_connections = origin != nullptr && !origin->host.unmanaged() &&
+    const bool has_connections = network != nullptr && network->network.stateful() &&
+                                 !is_recovery_ && origin != nullptr && !origin->host.unmanaged() &&
                                  origin->host.address() != vm.host_address();
     vm.set_origin_host_address(has_connections ? origin->host.address() : 0);
   }
@@ -638,8 +638,11 @@ class ChangePlanner {
   }
 
   void set_single_location(schema::Vm& vm, uint32_t address) const {
+    const schema::Vm* current = inventory_.find_vm(vm.vni(), vm.mac());
+    const HostEntry* origin =
+        current != nullptr ? inventory_.find_host(current->host_address()) : nullptr;
     protocol::relocate_vm(vm, address, revision_);
-    set_origin(vm);
+    set_origin(vm, origin);
     vm.clear_old_interface();
     vm.clear_old_port_type();
   }

@@ -234,8 +234,8 @@ void Inventory::record_removal(const std::string& vm_name) {
   // A host keeps a removed VM's connections for 10 s, in which a cloud removes fewer VMs than this.
   constexpr size_t kMaxRemovalCount = 2048;
   if (const schema::Vm* vm = find_vm(vm_name);
-      vm != nullptr && networks_.at(vm->vni()).network.stateful()) {
-    last_hosts_.push_front({{vm->vni(), vm->mac()}, vm->host_address()});
+      vm != nullptr && vm->guest_id() != 0 && networks_.at(vm->vni()).network.stateful()) {
+    last_hosts_.push_front({{vm->vni(), vm->mac(), vm->guest_id()}, vm->host_address()});
     last_hosts_.resize(std::min(last_hosts_.size(), kMaxRemovalCount));
   }
 }
@@ -531,11 +531,8 @@ const schema::Vm* Inventory::find_vm(uint32_t vni, uint64_t mac) const {
   return vm != nullptr ? *vm : nullptr;
 }
 
-const HostEntry* Inventory::find_last_host(uint32_t vni, uint64_t mac) const {
-  if (const schema::Vm* vm = find_vm(vni, mac)) {
-    return find_host(vm->host_address());
-  }
-  const auto removal = std::ranges::find(last_hosts_, std::pair(vni, mac),
+const HostEntry* Inventory::find_last_host(const schema::Vm& vm) const {
+  const auto removal = std::ranges::find(last_hosts_, std::tuple(vm.vni(), vm.mac(), vm.guest_id()),
                                          [](const auto& entry) { return entry.first; });
   return removal != last_hosts_.end() ? find_host(removal->second) : nullptr;
 }

@@ -137,9 +137,10 @@ class Inventory {
   const NetworkEntry* find_network(uint32_t vni) const;
   const schema::Vm* find_vm(const std::string& name) const;
   const schema::Vm* find_vm(uint32_t vni, uint64_t mac) const;
-  /// The host of the VM with that address, also if it is one of the last few that were removed
-  /// from a stateful network. A snapshot lacks those.
-  const HostEntry* find_last_host(uint32_t vni, uint64_t mac) const;
+  /// The host from which the guest of `vm` was removed, if it is one of the last few to leave a
+  /// stateful network. A snapshot lacks those. Only its guest_id tells a guest that has migrated
+  /// from a new one with the same addresses, so the result is null without one.
+  const HostEntry* find_last_host(const schema::Vm& vm) const;
 
  private:
   /// The addresses that the VMs of `change` do not have on their hosts yet, with those hosts.
@@ -172,8 +173,9 @@ class Inventory {
   std::set<uint32_t> vnis_with_former_members_;
   std::map<uint32_t, schema::VniHistory> quarantines_;
   std::set<std::string> former_host_names_;
-  /// The VNI and MAC address of each removed VM, and its host. The latest is first.
-  std::deque<std::pair<std::pair<uint32_t, uint64_t>, uint32_t>> last_hosts_;
+  /// The VNI, the MAC address and the guest_id of each removed VM, and its host. The latest is
+  /// first.
+  std::deque<std::pair<std::tuple<uint32_t, uint64_t, uint64_t>, uint32_t>> last_hosts_;
   TagNames tag_names_;
   absl::flat_hash_set<uint32_t> vnis_with_rules_;
 };

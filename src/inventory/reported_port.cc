@@ -43,6 +43,7 @@ schema::Vm make_reported_vm(const schema::ReportedPort& port) {
   vm.set_port_type(schema::PORT_TYPE_ADOPTED);
   vm.set_guest_mtu(port.guest_mtu());
   vm.set_is_reported(true);
+  vm.set_guest_id(port.guest_id());
   return vm;
 }
 

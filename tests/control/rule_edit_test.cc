@@ -191,14 +191,24 @@ TEST_F(RuleEditTest, VmThatChangesItsHostWithoutALiveMoveNamesTheOldOne) {
   const auto get_origin = [&] { return inventory_.find_vm("web-1")->origin_host_address(); };
   apply_edit("move_vm { name: 'web-1' host: 'b' is_cold: true }");
   EXPECT_EQ(get_origin(), 0xC0000201);
-  apply_edit("remove_vm: 'web-1'");
-  for (int count = 0; count < 2; ++count) {
-    apply_edit(R"(add { vms { network: 'shop' host: 'a'
-                              vm { name: 'web-1' mac: 0x020000000001 guest_mtu: 1500 } } })");
-    EXPECT_EQ(get_origin(), 0xC0000202);
-  }
-  apply_edit("move_vm { name: 'web-1' host: 'b' }");
+  apply_edit("move_vm { name: 'web-1' host: 'a' }");
   EXPECT_EQ(get_origin(), 0);
+}
+
+TEST_F(RuleEditTest, AddedVmNamesAnOldHostOnlyIfItsGuestHasRunThere) {
+  apply_edit("add { hosts { name: 'b' address: 0xC0000202 } }");
+  const auto replace_vm = [&](const std::string& host, int guest_id) {
+    apply_edit("remove_vm: 'web-1'");
+    apply_edit("add { vms { network: 'shop' host: '" + host +
+               "' vm { name: 'web-1' mac: 0x020000000001 guest_mtu: 1500 guest_id: " +
+               std::to_string(guest_id) + " } } }");
+    return inventory_.find_vm("web-1")->origin_host_address();
+  };
+  EXPECT_EQ(replace_vm("b", 0), 0);
+  EXPECT_EQ(replace_vm("a", 7), 0);
+  EXPECT_EQ(replace_vm("b", 7), 0xC0000201);
+  EXPECT_EQ(replace_vm("a", 8), 0);
+  EXPECT_EQ(replace_vm("b", 0), 0);
 }
 
 }  // namespace

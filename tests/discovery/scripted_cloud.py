@@ -2,6 +2,7 @@
 
 import shutil
 import tomllib
+import uuid
 from pathlib import Path
 
 from harness import Layout, wait_until
@@ -79,6 +80,7 @@ def wait_for_refusal(host, text):
 
 def format_domain(guest, tags=""):
     return f"""<domain type='kvm'><name>{guest.name}</name>
+      <uuid>{uuid.UUID(int=guest.index)}</uuid>
       <metadata><o:tags xmlns:o='urn:overlay'>{tags}</o:tags></metadata>
       <devices><interface type='bridge'><mac address='{guest.mac}'/><target dev='{guest.port}'/>
       </interface></devices></domain>"""

@@ -1,7 +1,9 @@
 """An operator replaces a security group: web may reach db on a few ports, and nothing else."""
 
+import contextlib
 import json
 import re
+import select
 import signal
 import socket
 import sys
@@ -10,7 +12,8 @@ import urllib.request
 
 
 from harness import LinuxGuest, TcpStream, poll_until, wait_until
-from scripted_cloud import create_reporting_hosts, get_error, wait_for_vm, write_domain
+from scripted_cloud import (create_reporting_hosts, get_error, remove_domain, wait_for_vm,
+                            write_domain)
 from test_moves import migrate_domain
 
 IPERF_PORT, HTTP_PORT, STREAM_PORT, IDLE_PORT, DENIED_PORT = 5201, 6000, 6001, 6002, 8080
@@ -290,3 +293,68 @@ def test_connections_follow_migrations_that_hosts_report(fleet):
     web.migrate_guest(h1, on_resumed=lambda: write_domain(h1, web, tags="web"))
     wait_for_vm(fleet, web.mac, host="h1", tags=["web"])
     assert all(connection.push_message() for connection in connections)
+
+
+@contextlib.contextmanager
+def pause_agent(host):
+    """The agent then sees a new port together with its domain, as under libvirt."""
+    host.agent.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        host.agent.send_signal(signal.SIGCONT)
+
+
+def test_new_vm_with_the_addresses_of_a_deleted_one_inherits_no_flow(fleet):
+    h1, h2, h3 = create_reporting_hosts(fleet, 3, adopted_count=3)
+    db = LinuxGuest(h3)
+    wait_for_vm(fleet, db.mac)
+    fleet.run_overlayctl("network", "set", "vni-100", "--libvirt-tags=true", "--stateful=true",
+                         "--default=deny")
+    for source_tag, destination_tag, port in ((10, 20, 53), (20, 10, 7)):
+        fleet.run_overlayctl("rule", "add", "vni-100", "allow", f"--from={source_tag}",
+                             f"--to={destination_tag}", "--protocol=udp", f"--ports={port}")
+    write_domain(h3, db, tags="20")
+    wait_for_vm(fleet, db.mac, tags=[20])
+
+    def bind_socket(guest, port):
+        with guest.enter_namespace():
+            handle = socket.socket(type=socket.SOCK_DGRAM)
+        handle.bind(("", port))
+        return handle
+
+    def is_readable(handle, timeout_s):
+        return select.select([handle], [], [], timeout_s)[0] != []
+
+    def wait_for_datagram(sender, receiver, address):
+        def is_delivered():
+            sender.sendto(b"x", (address, receiver.getsockname()[1]))
+            return is_readable(receiver, 0.1)
+
+        wait_until(is_delivered, f"a datagram reaches {address}")
+
+    def start_client(host, **options):
+        with pause_agent(host):
+            guest = LinuxGuest(host, **options)
+            write_domain(host, guest, tags="10")
+        wait_for_vm(fleet, guest.mac, host=host.name, tags=[10])
+        return guest
+
+    web = start_client(h1)
+    server, client = bind_socket(db, 53), bind_socket(web, 40000)
+    wait_for_datagram(client, server, db.ipv4)
+    with pause_agent(h2):
+        web.migrate_guest(h2, on_resumed=lambda: write_domain(h2, web, tags="10"))
+    remove_domain(h1, web)
+    wait_for_datagram(server, client, web.ipv4)
+
+    client.close()
+    remove_domain(h2, web)
+    web.delete_guest()
+    successor = start_client(h1, mac=web.mac, has_addresses=False)
+    successor.run_shell(f"ip address add {web.ipv4}/24 dev eth0")
+    client, service = bind_socket(successor, 40000), bind_socket(successor, 7)
+    wait_for_datagram(server, service, web.ipv4)
+    for _ in range(10):
+        server.sendto(b"x", (web.ipv4, 40000))
+        assert not is_readable(client, 0.1)
