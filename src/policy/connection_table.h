@@ -13,7 +13,7 @@
 
 namespace overlay::policy {
 
-/// They are ordered by their timeouts.
+/// Up to kOpenStream, they are ordered by their timeouts.
 enum class Phase : uint8_t {
   kAbsent,
   /// A writer is replacing the entry's key.
@@ -36,6 +36,9 @@ enum class Phase : uint8_t {
   kFinSent,
   kFinReceived,
   kOpenStream,
+  /// Only an audit has delivered the peer's datagrams. They can be the replies of a flow that is
+  /// older than the table, so the VM's first datagram after the audit opens the flow.
+  kAuditedFlow,
   /// Only a result of select_next_phase(): the entry keeps its phase and its time.
   kUnchanged = 15,
 };
@@ -47,23 +50,31 @@ enum class Event : uint8_t {
   kSentFin,
   kSentReset,
   kSentDatagram,
+  kSentDatagramInAudit,
   kReceivedReply,
   kReceivedFin,
   kReceivedReset,
   /// A packet of another protocol than TCP was delivered, and not as a reply.
   kAcceptedDatagram,
+  /// The same, but the rules deny it.
+  kAuditedDatagram,
   kAllowedFirstFragment,
   kQuery,
 };
 
+OVERLAY_POLICY_STEP constexpr bool is_opened_by_peer(Phase phase) {
+  return phase == Phase::kAcceptedFlow || phase == Phase::kAcceptedStream ||
+         phase == Phase::kAuditedFlow;
+}
+
 /// True if the VM has opened the connection, so that its replies can be allowed.
 OVERLAY_POLICY_STEP constexpr bool is_opened_by_vm(Phase phase) {
-  return phase >= Phase::kReset && phase != Phase::kAcceptedFlow && phase != Phase::kAcceptedStream;
+  return phase >= Phase::kReset && !is_opened_by_peer(phase);
 }
 
 constexpr Phase select_next_phase(Event event, Phase phase) {
   using enum Phase;
-  const bool is_accepted = phase == kAcceptedFlow || phase == kAcceptedStream;
+  const bool is_accepted = is_opened_by_peer(phase);
   const Phase refreshed = phase == kAbsent ? kUnchanged : phase;
   switch (event) {
     case Event::kSentSyn:
@@ -84,6 +95,8 @@ constexpr Phase select_next_phase(Event event, Phase phase) {
       return is_accepted ? kAcceptedFlow : phase == kAbsent ? kUnchanged : kClosed;
     case Event::kSentDatagram:
       // If the peer's packets stop or are denied, the flow expires, and the VM then opens its own.
+      return is_accepted && phase != kAuditedFlow ? kUnchanged : kOpenFlow;
+    case Event::kSentDatagramInAudit:
       return is_accepted ? kUnchanged : kOpenFlow;
     case Event::kReceivedReply:
       return is_accepted || phase == kReset || phase == kClosed ? kUnchanged : refreshed;
@@ -97,7 +110,9 @@ constexpr Phase select_next_phase(Event event, Phase phase) {
              : phase == kAbsent || phase == kReset || phase == kClosed ? kUnchanged
                                                                        : kReset;
     case Event::kAcceptedDatagram:
-      return phase == kAbsent ? kAcceptedFlow : phase;
+      return phase == kAbsent || phase == kAuditedFlow ? kAcceptedFlow : phase;
+    case Event::kAuditedDatagram:
+      return phase == kAbsent ? kAuditedFlow : phase;
     case Event::kAllowedFirstFragment:
       return kFragmented;
     case Event::kQuery:
@@ -238,7 +253,10 @@ OVERLAY_POLICY_STEP constexpr Ticks get_age(uint64_t word, Ticks now) {
 OVERLAY_POLICY_STEP constexpr Phase get_phase(uint64_t word, Ticks now) {
   const Phase phase = get_stored_phase(word);
   const Ticks timeout = phase <= Phase::kClosed ? to_age(8) : to_age(300);
-  return phase < Phase::kAcceptedStream && get_age(word, now) >= timeout ? Phase::kAbsent : phase;
+  return (phase < Phase::kAcceptedStream || phase == Phase::kAuditedFlow) &&
+                 get_age(word, now) >= timeout
+             ? Phase::kAbsent
+             : phase;
 }
 
 /// A new entry can replace one with a lower priority. Those with priority 1, which a peer can
@@ -250,7 +268,7 @@ OVERLAY_POLICY_STEP constexpr uint32_t get_priority(Phase phase, Ticks age) {
   if (phase == Phase::kReserved) {
     return 3;
   }
-  if (phase <= Phase::kAcceptedFlow || phase == Phase::kAcceptedStream) {
+  if (phase <= Phase::kClosed || is_opened_by_peer(phase)) {
     return 1;
   }
   // TCP's default keep-alive interval is 2 hours.

@@ -9,6 +9,7 @@ namespace {
 int get_progress(Phase phase) {
   switch (phase) {
     case Phase::kResumed:
+    case Phase::kAuditedFlow:
       return 0;
     case Phase::kOpening:
       return 1;
@@ -55,7 +56,7 @@ void import_connections(ConnectionTable& table, std::span<const ConnectionRecord
     const ConnectionKey key = {record.word >> ConnectionEntry::kKeyShift, record.addresses};
     const Phase phase = get_stored_phase(record.word);
     const Ticks time = (now - record.word) & kTickMask;
-    if (key.fields >> 40 == 0 || phase <= Phase::kReserved || phase > Phase::kOpenStream) {
+    if (key.fields >> 40 == 0 || phase <= Phase::kReserved || phase > Phase::kAuditedFlow) {
       continue;
     }
     uint64_t word = 0;

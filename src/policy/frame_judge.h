@@ -46,6 +46,7 @@ struct FrameSteps {
   ConnectionTable* table = nullptr;
   Ticks now = 0;
 
+  const RulesHeader& get_header() const { return rules.get_header(); }
   [[gnu::always_inline]] Verdict match_rules(const EndpointRules& source,
                                              const EndpointRules& destination,
                                              Service service) const {

@@ -2,6 +2,7 @@
 //
 // overlayd and the classifier each supply a `Steps` object for the frame and the local VM:
 //
+//   const RulesHeader& get_header()
 //   Verdict match_rules(const EndpointRules& source, const EndpointRules& destination, Service)
 //   bool may_open_connection(Service)                 for the local VM
 //   Phase update_connection(ConnectionKey, Transitions)
@@ -18,9 +19,11 @@
 namespace overlay::policy {
 
 /// The transitions for a packet that a VM sends, or 0 if it has no connection.
-OVERLAY_POLICY_STEP Transitions select_sent_transitions(const Packet& packet) {
+OVERLAY_POLICY_STEP Transitions select_sent_transitions(const RulesHeader& header,
+                                                        const Packet& packet) {
   if (packet.kind == PacketKind::kDatagram || packet.kind == PacketKind::kEchoRequest) {
-    return tabulate_transitions(Event::kSentDatagram);
+    return header.is_audited != 0 ? tabulate_transitions(Event::kSentDatagramInAudit)
+                                  : tabulate_transitions(Event::kSentDatagram);
   }
   if (packet.kind != PacketKind::kTcpSegment) {
     return 0;
@@ -40,7 +43,7 @@ OVERLAY_POLICY_STEP Transitions select_sent_transitions(const Packet& packet) {
 /// For each frame that a VM of a stateful network sends, before it is forwarded.
 template <typename Steps>
 OVERLAY_POLICY_STEP void track_sent_packet(Steps& steps, const Packet& packet) {
-  const Transitions transitions = select_sent_transitions(packet);
+  const Transitions transitions = select_sent_transitions(steps.get_header(), packet);
   // A later rule could let the VM resume an accepted connection as its own.
   if (transitions == tabulate_transitions(Event::kSentSynAck) ||
       (transitions != 0 && steps.may_open_connection(packet.service))) {
@@ -111,7 +114,9 @@ OVERLAY_POLICY_STEP Verdict judge_by_connection(Steps& steps, const RulesHeader&
   if (packet.kind == PacketKind::kDatagram &&
       (verdict.is_allowed || (header.is_audited != 0 && !steps.is_learning())) &&
       steps.may_open_connection(get_reverse_service(packet))) {
-    steps.update_connection(key, tabulate_transitions(Event::kAcceptedDatagram));
+    steps.update_connection(key, verdict.is_allowed
+                                     ? tabulate_transitions(Event::kAcceptedDatagram)
+                                     : tabulate_transitions(Event::kAuditedDatagram));
   }
   return verdict;
 }

@@ -275,7 +275,7 @@ Verdict Policy::judge_reply(Tags opener_tags, Tags responder_tags, const Packet&
     reply.service = make_service(reply.protocol, reply.destination_port);
   }
   const Verdict verdict = judge_packet(responder_tags, opener_tags, reply);
-  if (verdict.is_allowed || !is_stateful() || select_sent_transitions(request) == 0) {
+  if (verdict.is_allowed || !is_stateful() || select_sent_transitions(get_header(), request) == 0) {
     return verdict;
   }
   const Verdict opening = judge_packet(opener_tags, responder_tags, request);

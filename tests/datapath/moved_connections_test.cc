@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "protocol/migration/move_steps.h"
 #include "schema/rule.h"
 #include "tests/datapath/pair_test.h"
@@ -185,6 +187,22 @@ TEST_F(MovedConnectionsTest, RelocatedVmGetsItsConnectionsOverALossyPath) {
   const int final_count = message_count;
   fleet.advance(10s);
   EXPECT_EQ(message_count, final_count);
+}
+
+// An expected failure: see journal/bugs/cold-transfer-denies-replies.md.
+TEST_F(MovedConnectionsTest, OpenBugRelocatedVmGetsTheRepliesThatPrecedeItsConnections) {
+  open_flows(1);
+  const auto table =
+      fleet.get_host(kOldHost).shared_state->connection_tables.find({kVni, old_port.mac});
+  fleet.get_link(kOldHost, kNewHost).delays = {200ms, 200ms};
+  migrate_guest();
+  protocol::relocate_vm(entry, get_address(kNewHost), revision + 1);
+  entry.set_origin_host_address(get_address(kOldHost));
+  apply_entry();
+  send_reply(0);
+  fleet.advance(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fleet.get_counter(kNewHost, datapath::kDropPolicy), 0),
+                          "kDropPolicy");
 }
 
 }  // namespace

@@ -233,6 +233,18 @@ TEST_P(StatefulNetwork, AnAuditDeliversCountsAndSamples) {
               ElementsAre(::testing::Field(&DropEvent::is_audited, false)));
 }
 
+TEST_P(StatefulNetwork, AFlowThatOnlyAnAuditAdmitsEndsWithItUntilItsReceiverSendsAgain) {
+  network.set_audit(true);
+  apply_rules();
+  EXPECT_TRUE(send_packet(udp.reverse()));
+  EXPECT_TRUE(send_packet(udp));
+  network.set_audit(false);
+  apply_rules();
+  EXPECT_FALSE(send_packet(udp.reverse()));
+  EXPECT_TRUE(send_packet(udp));
+  EXPECT_TRUE(send_packet(udp.reverse()));
+}
+
 INSTANTIATE_FOR_ALL_PATHS(StatefulNetwork);
 
 }  // namespace

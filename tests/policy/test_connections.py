@@ -265,17 +265,17 @@ def test_connections_of_tap_ports_outlast_restarts(fleet):
     ]
 
 
-@pytest.mark.xfail(
-    reason="an audit takes the first sender of an older, idle flow for its opener",
-    strict=True,
-    raises=AssertionError,
-)
-def test_end_of_an_audit_keeps_an_older_flow_whose_reply_came_first(fleet):
-    client, server, _ = create_guests(fleet)
+def open_udp_flow(client, server):
     requester = open_socket(client, server.ipv4, socket.SOCK_DGRAM)
     responder = open_socket(server, server.ipv4, socket.SOCK_DGRAM)
     responder.bind((server.ipv4, UDP_PORT))
     requester.connect((server.ipv4, UDP_PORT))
+    return requester, responder
+
+
+def test_end_of_an_audit_keeps_an_older_flow_whose_reply_came_first(fleet):
+    client, server, _ = create_guests(fleet)
+    requester, responder = open_udp_flow(client, server)
 
     def send_request():
         requester.send(b"request")
@@ -291,3 +291,35 @@ def test_end_of_an_audit_keeps_an_older_flow_whose_reply_came_first(fleet):
     fleet.run_overlayctl("network", "set", "vni-100", "--audit=false", "--wait")
     responder.sendto(b"reply", send_request())
     assert select.select([requester], [], [], 3)[0] == [requester]
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/older-udp-flow-is-denied.md", strict=True, raises=AssertionError
+)
+def test_reply_of_a_udp_flow_that_is_older_than_the_tracking(fleet):
+    client, server, _ = create_guests(fleet)
+    requester, responder = open_udp_flow(client, server)
+    requester.send(b"request")
+    origin = responder.recvfrom(100)[1]
+    fleet.adopt_hosts()
+    responder.sendto(b"reply", origin)
+    assert select.select([requester], [], [], 1)[0] == [requester]
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/early-fragment-is-denied.md", strict=True, raises=AssertionError
+)
+def test_fragment_that_overtakes_the_first(fleet):
+    client, server, _ = create_guests(fleet)
+    requester, responder = open_udp_flow(client, server)
+    fleet.adopt_hosts()
+    requester.send(b"request")
+    responder.recv(100)
+    datagram = struct.pack("!HHHH", 1000, UDP_PORT, 32, 0) + bytes(24)
+    addresses = socket.inet_aton(client.ipv4) + socket.inet_aton(server.ipv4)
+    with client.enter_namespace():
+        sender = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW)
+    for fragment_field, payload in ((2, datagram[16:]), (0x2000, datagram[:16])):
+        header = struct.pack("!BBHHHBBH", 0x45, 0, 36, 7, fragment_field, 64, socket.IPPROTO_UDP, 0)
+        sender.sendto(header + addresses + payload, (server.ipv4, 0))
+    assert select.select([responder], [], [], 1)[0] == [responder]
