@@ -1,73 +1,39 @@
-"""Hosts, their underlay, etcd and a controller."""
+"""A fleet whose hosts start on kernel VXLAN."""
 
 import itertools
-import json
-import os
 
+from harness.base_fleet import BaseFleet
 from harness.host import Host
 from harness.layout import Layout
-from harness.namespace import BIN_DIRECTORY, wait_until
 from harness.underlay import CONTROLLER_ADDRESS, RoutedUnderlay
 
 
-class Fleet:
+class Fleet(BaseFleet):
+    host_type = Host
+    has_local_underlay = False
+    processes_mount_sysfs = True
+    command_timeout_s = 120
+
     def __init__(self, directory):
-        self.directory = directory
-        self.endpoint = f"{CONTROLLER_ADDRESS}:7400"
-        self.environment = {
-            **os.environ,
-            "OVERLAY_CONTROLLER": self.endpoint,
-            "OVERLAY_CREDENTIALS": str(directory / "credentials" / "operator"),
-        }
-        self.inventory_path = directory / "fleet.toml"
-        self.namespaces, self.hosts, self.guests = [], [], []
+        super().__init__(directory)
+        self.guests = []
         self.guest_indexes = itertools.count(1)
-        self.layout = self.underlay = self.etcd = self.controller = None
+        self.layout = None
 
     def create_hosts(self, host_count, layout=Layout(), underlay=RoutedUnderlay, mtu=1600):
         """Starts etcd and a controller, and returns hosts without networks and without overlayd."""
         self.layout, self.underlay = layout, underlay(self, mtu)
         indexes = range(1, host_count + 1)
-        self.run_overlayctl(
-            "credentials",
-            self.directory / "credentials",
-            *(f"--host=h{index}" for index in indexes),
-            f"--controller-name={CONTROLLER_ADDRESS}",
+        self.create_credentials(
+            *(f"--host=h{index}" for index in indexes), f"--controller-name={CONTROLLER_ADDRESS}"
         )
-        self.etcd = self.underlay.start_process(
-            "etcd", "etcd", "--data-dir", self.directory / "etcd"
-        )
+        self.start_etcd()
         self.start_controller(waits=False)
-        self.hosts = [Host(self, index) for index in indexes]
+        self.hosts = [self.host_type(self, index) for index in indexes]
         for host in self.hosts:
             self.underlay.connect_host(host)
         self.wait_for_controller()
         return self.hosts
-
-    def start_controller(self, waits=True):
-        self.controller = self.underlay.start_process(
-            "controller",
-            BIN_DIRECTORY / "overlay-controller",
-            f"--listen={self.endpoint}",
-            f"--credentials={self.directory}/credentials/controller",
-        )
-        if waits:
-            self.wait_for_controller()
-
-    def wait_for_controller(self):
-        wait_until(
-            lambda: self.run_overlayctl("--timeout", 2, "status", check=False).returncode == 0,
-            "the controller answers",
-            60,
-        )
-
-    def run_overlayctl(self, *arguments, **options):
-        return self.underlay.run_command(
-            BIN_DIRECTORY / "overlayctl", *arguments, env=self.environment, **options
-        )
-
-    def get_status(self):
-        return json.loads(self.run_overlayctl("--json", "status").stdout)
 
     def apply_inventory(self, network_keys="", keys_by_vm=None, host_keys=""):
         """Declares every host as unmanaged, with all networks and guests. The keys are TOML lines,
@@ -88,8 +54,7 @@ class Fleet:
             f'{(keys_by_vm or {}).get(guest, "")}'
             for guest in self.guests
         ]
-        self.inventory_path.write_text("\n".join(entries))
-        self.run_overlayctl("apply", self.inventory_path)
+        self.apply_text("\n".join(entries))
 
     def import_inventory(self):
         """Runs `overlay-adopt import` on each host in turn, and applies the result."""
@@ -110,13 +75,3 @@ class Fleet:
 
     def finalize_rollout(self):
         self.run_overlayctl("--timeout", 100, "finalize", "--wait")
-
-    def print_logs(self, line_count=40):
-        for path in sorted(self.directory.glob("*.log")):
-            if "etcd" not in path.name:
-                lines = path.read_text(errors="replace").splitlines()[-line_count:]
-                print(f"== {path.name}", *lines, sep="\n")
-
-    def delete_fleet(self):
-        for namespace in self.namespaces[::-1]:
-            namespace.delete_namespace()

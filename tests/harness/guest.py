@@ -1,35 +1,33 @@
 """VMs on a host's bridges."""
 
+import contextlib
 import fcntl
 import os
 import socket
 import struct
 import subprocess
+import time
 
-from harness.namespace import Namespace, wait_until
+from harness.inventory import parse_mac
+from harness.namespace import SO_RCVBUFFORCE, Namespace, wait_until
 
 ETHER_TYPE = 0x88B6
 BROADCAST_MAC = "ff:ff:ff:ff:ff:ff"
 TUNSETIFF = 0x400454CA
 IFF_TAP_NO_PI = 0x1002
-SO_RCVBUFFORCE = 33
-
-
-def parse_mac(text):
-    return bytes.fromhex(text.replace(":", ""))
 
 
 class Guest:
     """`port` is its device on the host, and `bridge_port` the port of its network's bridge. They
     differ behind a firewall bridge."""
 
-    def __init__(self, host, vni, name=None, mac=None, layout=None):
+    def __init__(self, host, vni, name=None, mac=None, layout=None, port=None):
         self.host, self.vni = host, vni
         self.index = next(host.fleet.guest_indexes)
         self.name = name or f"vm{self.index}"
         self.mac = mac or f"52:54:00:00:{self.index >> 8:02x}:{self.index & 255:02x}"
         self.layout = layout or host.fleet.layout
-        self.port = self.bridge_port = self.layout.port_name.format(index=self.index)
+        self.port = self.bridge_port = port or self.layout.port_name.format(index=self.index)
         if self.layout.has_firewall_bridges:
             self.bridge_port = self.layout.firewall_port_name.format(index=self.index)
         host.fleet.guests.append(self)
@@ -83,11 +81,11 @@ class Guest:
 class TapGuest(Guest):
     """A TAP device without a network stack."""
 
-    def __init__(self, host, vni=100, **options):
+    def __init__(self, host, vni=100, tap_flags=IFF_TAP_NO_PI, **options):
         super().__init__(host, vni, **options)
         with host.enter_namespace():
             self.descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-        request = struct.pack("16sH22x", self.port.encode(), IFF_TAP_NO_PI)
+        request = struct.pack("16sH22x", self.port.encode(), tap_flags)
         fcntl.ioctl(self.descriptor, TUNSETIFF, request)
         self._attach_port(host)
         # overlayd looks for the descriptor among the processes of its own network namespace.
@@ -98,11 +96,53 @@ class TapGuest(Guest):
     def open_frame_descriptor(self):
         return os.dup(self.descriptor)
 
-    def delete_guest(self):
-        self._delete_port(self.host)
+    def send_frame(self, destination_mac, sequence_number, source_mac=None, frame_size=64):
+        header = parse_mac(destination_mac) + parse_mac(source_mac or self.mac)
+        frame = header + struct.pack("!HI", ETHER_TYPE, sequence_number)
+        os.write(self.descriptor, frame.ljust(frame_size, b"\0"))
+
+    def read_frames(self):
+        frames = []
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                frames.append(os.read(self.descriptor, 65536))
+        return frames
+
+    def read_sequence_numbers(self):
+        return [
+            int.from_bytes(frame[14:18], "big")
+            for frame in self.read_frames()
+            if int.from_bytes(frame[12:14], "big") == ETHER_TYPE
+        ]
+
+    def stop_guest(self):
+        """Closes the device, which Linux then deletes."""
         self._hypervisor.communicate()
         os.close(self.descriptor)
+
+    def delete_guest(self):
+        self._delete_port(self.host)
+        self.stop_guest()
         self.host.fleet.guests.remove(self)
+
+
+def count_delivered(sender, receiver, frame_count=20, destination_mac=None, **options):
+    """Sends `frame_count` frames between TAP guests, and returns the count of copies that arrive
+    within 0.25 s. The `options` are those of TapGuest.send_frame()."""
+    receiver.read_frames()
+    first_number = int.from_bytes(os.urandom(3), "big") << 7
+    numbers = range(first_number, first_number + frame_count)
+    for number in numbers:
+        sender.send_frame(destination_mac or receiver.mac, number, **options)
+        time.sleep(0.002)
+    time.sleep(0.25)
+    return sum(number in numbers for number in receiver.read_sequence_numbers())
+
+
+def wait_for_delivery(sender, receiver):
+    wait_until(
+        lambda: count_delivered(sender, receiver, 1) >= 1, f"{sender.mac} reaches {receiver.mac}"
+    )
 
 
 class LinuxGuest(Guest, Namespace):

@@ -1,43 +1,18 @@
 """A hypervisor, which starts on kernel VXLAN."""
 
 import json
-import signal
 
-from harness.namespace import BIN_DIRECTORY, Namespace, run_command, wait_until
+from harness.daemon_host import DaemonHost
+from harness.namespace import BIN_DIRECTORY, run_command
 
 
-class Host(Namespace):
+class Host(DaemonHost):
+    common_uplink_keys = "vxlan_receive_port = 14789"
+
     def __init__(self, fleet, index):
-        super().__init__(fleet, f"h{index}")
-        self.address = f"192.0.2.{index}"
-        self.directory = fleet.directory / self.name
-        self.directory.mkdir()
-        self.state_directory = self.directory / "state"
-        self.runtime_directory = self.directory / "run"
-        self.config_path = self.directory / "overlayd.toml"
-        self.credentials = fleet.directory / "credentials" / "hosts" / self.name
-        self.daemon = self.agent = None
+        super().__init__(fleet, index)
+        self.agent = None
         self.vnis = set()
-        self.write_config()
-
-    def write_config(self, extra_keys="", uplink_keys=""):
-        self.config_path.write_text(
-            f"""name = "{self.name}"
-address = "{self.address}"
-control_key_file = "{self.credentials}/control.key"
-state_directory = "{self.state_directory}"
-runtime_directory = "{self.runtime_directory}"
-{extra_keys}
-[uplink]
-vxlan_receive_port = 14789
-{uplink_keys}
-[controller]
-endpoints = ["{self.fleet.endpoint}"]
-ca_file = "{self.credentials}/ca.pem"
-certificate_file = "{self.credentials}/certificate.pem"
-key_file = "{self.credentials}/key.pem"
-"""
-        )
 
     def get_bridge_name(self, vni):
         return self.fleet.layout.bridge_name.format(vni=vni)
@@ -71,41 +46,6 @@ key_file = "{self.credentials}/key.pem"
         ]
         self.run_shell("\n".join(commands))
 
-    def start_daemon(self, *options, bin_directory=BIN_DIRECTORY, build="overlayd", waits=True):
-        self.daemon = self.start_process(
-            "overlayd", bin_directory / build, "--config", self.config_path, *options
-        )
-
-        def is_live():
-            status = self.get_status()
-            return (
-                status.get("pid") == self.daemon.pid
-                and status["is_live"]
-                and status["is_connected"]
-            )
-
-        if waits:
-            wait_until(is_live, f"overlayd on {self.name} is live")
-
-    def hand_over(self, **options):
-        """Replaces overlayd with a new process. The `options` are those of start_daemon()."""
-        old_daemon = self.daemon
-        self.start_daemon("--handover", **options)
-        old_daemon.wait(30)
-
-    def stop_daemon(self, signal_number=signal.SIGTERM):
-        self.daemon.send_signal(signal_number)
-        self.daemon.wait()
-        self.daemon = None
-
-    def get_status(self):
-        """Returns the output of `overlayd status`, which is empty while it does not run."""
-        result = self.run_command(
-            BIN_DIRECTORY / "overlayd", "--config", self.config_path, "status", "--json",
-            check=False,
-        )
-        return json.loads(result.stdout) if result.returncode == 0 else {}
-
     def start_agent(self, command=("sync", "--interval", 1)):
         self.agent = self.start_process(
             "agent",
@@ -116,13 +56,14 @@ key_file = "{self.credentials}/key.pem"
             f"--credentials={self.credentials}",
         )
 
-    def run_adopt(self, command, *arguments, bin_directory=BIN_DIRECTORY, **options):
+    def run_adopt(self, command, *arguments, bin_directory=None, **options):
         if command in ("take-over", "hand-back"):
             arguments += ("--runtime-directory", self.runtime_directory)
+        program = (bin_directory or self.fleet.bin_directory) / "overlay-adopt"
+        options.setdefault("timeout_s", self.fleet.command_timeout_s)
         # Unlike run_command(), this mounts the host's /sys, which marks a port's random address.
         return run_command(
-            "ip", "netns", "exec", self.name,
-            bin_directory / "overlay-adopt", command, "--host", self.name, *arguments,
+            "ip", "netns", "exec", self.name, program, command, "--host", self.name, *arguments,
             env=self.fleet.environment, **options,
         )
 
