@@ -10,15 +10,9 @@ import time
 import urllib.request
 from pathlib import Path
 
-from operator_fleet import (
-    CONTROLLER_ADDRESS,
-    CURRENT_RELEASE,
-    IS_CONTROL,
-    require_condition,
-    run_command,
-    run_test,
-    wait_until,
-)
+from harness import (BIN_DIRECTORY, CONTROLLER_ADDRESS, IS_CONTROL, poll_until, run_command,
+                     run_scenario, wait_until)
+from operator_setup import OperatorFleet
 
 ALERT_TIMEOUT_SECONDS = 45
 
@@ -42,7 +36,7 @@ def test_masked_alert(fleet):
     )
     fleet.start_process(
         "controller1",
-        CURRENT_RELEASE / "overlay-controller",
+        BIN_DIRECTORY / "overlay-controller",
         "--listen",
         "127.0.0.1:7401",
         "--http-listen",
@@ -93,7 +87,7 @@ def test_masked_alert(fleet):
             {alert["labels"]["alertname"] for alert in query_prometheus("alerts").get("alerts", [])}
         )
 
-    require_condition(
+    wait_until(
         lambda: list(get_connected_values().values()) == ["1", "1"] and not get_alert_names(),
         "Prometheus scrapes both replicas",
         40,
@@ -101,12 +95,12 @@ def test_masked_alert(fleet):
     if not IS_CONTROL:
         run_command("nft", "add rule ip test block_etcd tcp dport 2479 drop")
     time.sleep(8)
-    fleet.stop_daemon(2, signal.SIGKILL)
-    has_alert = wait_until(get_alert_names, ALERT_TIMEOUT_SECONDS)
+    fleet.get_host(2).stop_daemon(signal.SIGKILL)
+    has_alert = poll_until(get_alert_names, ALERT_TIMEOUT_SECONDS)
     return not has_alert, (
         f"h2 is dead; overlay_host_connected by replica: {get_connected_values()}; "
         f"pending or firing alerts: {get_alert_names()}"
     )
 
 
-run_test(test_masked_alert)
+run_scenario(test_masked_alert, OperatorFleet)

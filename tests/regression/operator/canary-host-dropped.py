@@ -3,17 +3,20 @@
 
 --control names a managed host.
 """
-from operator_fleet import IS_CONTROL, run_test
+from harness import IS_CONTROL, run_scenario
+from operator_setup import OperatorFleet
 
 
 def test_canary(fleet):
-    fleet.start_fleet(4, suffix='[[host]]\nname = "h9"\naddress = "10.77.0.9"\nmanaged = false\n')
-    result = fleet.run_ctl("rollout", "start", "--by-rack", "--bake", "24h", "--canary-hosts",
-                           "h1" if IS_CONTROL else "h9", check=False)
-    names = [host["name"] for host in fleet.get_fleet_status()["hosts"]
+    fleet.start_fleet(4, suffix='[[host]]\nname = "h9"\naddress = "192.0.2.9"\nmanaged = false\n')
+    result = fleet.run_overlayctl(
+        "rollout", "start", "--by-rack", "--bake", "24h", "--canary-hosts",
+        "h1" if IS_CONTROL else "h9", check=False,
+    )
+    names = [host["name"] for host in fleet.get_status()["hosts"]
              if host["is_managed"] and host["target"] == "switched"]
     return (len(names) > 1, f"rollout start exited {result.returncode}: "
-            f"{result.stdout.strip()!r}; the first wave switches {names}")
+            f"{result.output.strip()!r}; the first wave switches {names}")
 
 
-run_test(test_canary)
+run_scenario(test_canary, OperatorFleet)

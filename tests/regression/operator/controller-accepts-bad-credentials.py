@@ -2,7 +2,8 @@
 """CT8: a controller with unusable credentials does not exit 2. --control leaves them intact."""
 import shutil
 
-from operator_fleet import CURRENT_RELEASE, IS_CONTROL, run_test, wait_until
+from harness import BIN_DIRECTORY, IS_CONTROL, poll_until, run_scenario
+from operator_setup import OperatorFleet
 
 
 def test_credentials(fleet):
@@ -17,13 +18,13 @@ def test_credentials(fleet):
         if not IS_CONTROL:
             (directory / name).write_bytes(content)
         process = fleet.start_process(
-            f"replica{index}", CURRENT_RELEASE / "overlay-controller", "--etcd", "127.0.0.1:2379",
+            f"replica{index}", BIN_DIRECTORY / "overlay-controller", "--etcd", "127.0.0.1:2379",
             "--listen", f"127.0.0.1:{7400 + index}", "--credentials", directory)
-        wait_until(lambda: process.poll() is not None, 3)
+        poll_until(lambda: process.poll() is not None, 3)
         if process.poll() != (None if IS_CONTROL else 2):
             findings.append(f"{name} of {len(content)} bytes: exit status {process.poll()}, "
                             f"{fleet.read_log(f'replica{index}').splitlines()[-1]!r}")
     return bool(findings), "\n".join(findings) or "each exit status is as expected"
 
 
-run_test(test_credentials)
+run_scenario(test_credentials, OperatorFleet)

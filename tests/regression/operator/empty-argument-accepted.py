@@ -3,20 +3,21 @@
 
 --control passes malformed values that are not empty.
 """
-from operator_fleet import IS_CONTROL, run_test
+from harness import IS_CONTROL, run_scenario
+from operator_setup import OperatorFleet
 
 
 def test_empty_arguments(fleet):
     fleet.start_fleet(3)
-    fleet.run_ctl("host", "add", "gateway", "--address", "10.77.0.9", "--exempt")
-    fleet.run_ctl("network", "set", "tenant", "--omit-tags-to-fit", "true")
+    fleet.run_overlayctl("host", "add", "gateway", "--address", "192.0.2.9", "--exempt")
+    fleet.run_overlayctl("network", "set", "tenant", "--omit-tags-to-fit", "true")
     findings = []
     for command in ("rollout start --bake 1h --dry-run --canary", "stage switched --rack",
                     "host set gateway --exempt", "network set tenant --omit-tags-to-fit"):
-        result = fleet.run_ctl(*command.split(), "typo" if IS_CONTROL else "", check=False)
+        result = fleet.run_overlayctl(*command.split(), "typo" if IS_CONTROL else "", check=False)
         if result.returncode != 2:
-            findings.append(f'{command} "" exited {result.returncode}: {result.stdout.strip()}')
+            findings.append(f'{command} "" exited {result.returncode}: {result.output.strip()}')
     return bool(findings), "\n".join(findings) or "every command exited 2"
 
 
-run_test(test_empty_arguments)
+run_scenario(test_empty_arguments, OperatorFleet)

@@ -9,14 +9,8 @@ that start.
 import shutil
 import time
 
-from operator_fleet import (
-    CONTROLLER_ADDRESS,
-    IS_CONTROL,
-    get_address,
-    require_condition,
-    run_test,
-    wait_until,
-)
+from harness import CONTROLLER_ADDRESS, IS_CONTROL, poll_until, run_scenario, wait_until
+from operator_setup import OperatorFleet, get_address
 
 
 def run_in_staging_fleet(fleet):
@@ -24,49 +18,52 @@ def run_in_staging_fleet(fleet):
     host_directory = fleet.directory / "h3/host"
 
     def run_staging_ctl(*arguments):
-        fleet.run_ctl("--controller", endpoint, *arguments, credentials=credentials / "operator")
+        fleet.run_overlayctl(
+            "--controller", endpoint, *arguments,
+            env={**fleet.environment, "OVERLAY_CREDENTIALS": str(credentials / "operator")},
+        )
 
-    fleet.run_ctl("credentials", credentials, "--host", "h3")
+    fleet.run_overlayctl("credentials", credentials, "--host", "h3")
     fleet.start_controller(
-        1, credentials=credentials / "controller", arguments=["--etcd-prefix", "/staging/"]
+        1, credentials=credentials / "controller", options=["--etcd-prefix", "/staging/"]
     )
     run_staging_ctl("host", "add", "h3", "--address", get_address(3))
     for vni in range(100, 110):
         run_staging_ctl("network", "add", f"n{vni}", "--vni", vni)
     shutil.copytree(credentials / "hosts/h3", host_directory, dirs_exist_ok=True)
-    fleet.write_config(3, endpoints=[endpoint])
+    fleet.get_host(3).write_config(endpoints=[endpoint])
     for name in ("state", "run"):
         shutil.rmtree(fleet.directory / "h3" / name)
-    fleet.start_daemon(3)
-    require_condition(
-        lambda: fleet.get_host_status(3)["saved_revision"] > 10, "h3 saves the staging tables"
+    fleet.get_host(3).start_daemon()
+    wait_until(
+        lambda: fleet.get_host(3).get_status()["saved_revision"] > 10, "h3 saves the staging tables"
     )
-    fleet.stop_daemon(3)
+    fleet.get_host(3).stop_daemon()
     fleet.stop_controller(1)
     shutil.copytree(fleet.credentials / "hosts/h3", host_directory, dirs_exist_ok=True)
-    fleet.write_config(3)
+    fleet.get_host(3).write_config()
 
 
 def test_evicted_host(fleet):
     fleet.start_fleet(3)
-    fleet.stop_daemon(3)
-    fleet.run_ctl("evict", "h3", "--wait")
+    fleet.get_host(3).stop_daemon()
+    fleet.run_overlayctl("evict", "h3", "--wait")
     run_in_staging_fleet(fleet)
     if IS_CONTROL:
         shutil.rmtree(fleet.directory / "h3/state")
-    fleet.start_daemon(3, should_wait=False)
-    wait_until(lambda: "is not in the inventory" in fleet.read_log("h3"))
+    fleet.get_host(3).start_daemon(waits=False)
+    poll_until(lambda: "is not in the inventory" in fleet.get_host("h3").read_log(), 10)
     time.sleep(1)
-    fleet.stop_daemon(3)
+    fleet.get_host(3).stop_daemon()
 
-    is_stale = fleet.get_fleet_status()["is_inventory_stale"]
-    edit = fleet.run_ctl("vm", "set-tags", "vm1", "5", check=False)
-    export = fleet.run_ctl("export", check=False)
-    fleet.stop_daemon(2)
+    is_stale = fleet.get_status()["is_inventory_stale"]
+    edit = fleet.run_overlayctl("vm", "set-tags", "vm1", "5", check=False)
+    export = fleet.run_overlayctl("export", check=False)
+    fleet.get_host(2).stop_daemon()
     shutil.rmtree(fleet.directory / "h2/state")
-    fleet.start_daemon(2, should_wait=False)
-    is_live = wait_until(lambda: fleet.get_host_status(2).get("is_live"))
-    print(fleet.run_ctl("audit", "--limit", "4").stdout, edit.stdout)
+    fleet.get_host(2).start_daemon(waits=False)
+    is_live = poll_until(lambda: fleet.get_host(2).get_status().get("is_live"), 10)
+    print(fleet.run_overlayctl("audit", "--limit", "4").output, edit.output)
     return (
         is_stale or edit.returncode != 0 or not is_live,
         "after a refused join of the evicted h3: "
@@ -76,4 +73,4 @@ def test_evicted_host(fleet):
     )
 
 
-run_test(test_evicted_host)
+run_scenario(test_evicted_host, OperatorFleet)

@@ -7,23 +7,26 @@ refused.
 import time
 
 from adopted_fleet import run_on_host
-from operator_fleet import IS_CONTROL, Stream, get_mac, run_test, wait_until
+from harness import IS_CONTROL, format_mac, poll_until, run_scenario
+from operator_setup import OperatorFleet, Stream
 
 
 def test_exempt_peer(fleet):
     fleet.start_fleet(
-        2, suffix='[[host]]\nname = "gateway"\naddress = "10.77.0.9"\nexempt = true\n')
-    fleet.run_ctl("stage", "contracted", "--all", "--wait")
-    fleet.run_ctl("finalize", "--wait")
+        2, suffix='[[host]]\nname = "gateway"\naddress = "192.0.2.9"\nexempt = true\n')
+    fleet.run_overlayctl("stage", "contracted", "--all", "--wait")
+    fleet.run_overlayctl("finalize", "--wait")
     if not IS_CONTROL:
         run_on_host(1, """nft 'table ip fault { chain output { type filter hook output priority 0;
                           tcp dport 7400 drop; }; }'""")
-    process = fleet.start_daemon(1, "--handover", build="overlayd-geneve")
+    process = fleet.get_host(1).start_daemon("--handover", build="overlayd-geneve")
     time.sleep(1)
-    result = fleet.run_ctl("vm", "add", "router", "--network", "tenant", "--host", "gateway",
-                           "--mac", get_mac(9), "--port", "adopted", check=False)
+    result = fleet.run_overlayctl(
+        "vm", "add", "router", "--network", "tenant", "--host", "gateway", "--mac", format_mac(9),
+        "--port", "adopted", check=False,
+    )
     run_on_host(1, "nft flush ruleset")
-    wait_until(lambda: process.poll() is not None, 10)
+    poll_until(lambda: process.poll() is not None, 10)
     stream = Stream(2, 1)
     time.sleep(1)
     counts = stream.finish_stream()
@@ -31,4 +34,4 @@ def test_exempt_peer(fleet):
             f"vm add exited {result.returncode}; h1's exit status is {process.poll()}; {counts}")
 
 
-run_test(test_exempt_peer)
+run_scenario(test_exempt_peer, OperatorFleet)

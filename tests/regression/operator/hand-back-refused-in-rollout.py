@@ -6,20 +6,21 @@
 import signal
 
 from adopted_fleet import run_adopt, start_kernel_fleet
-from operator_fleet import IS_CONTROL, require_condition, run_test
+from harness import IS_CONTROL, run_scenario, wait_until
+from operator_setup import OperatorFleet
 
 
 def test_hand_back(fleet):
     start_kernel_fleet(fleet, 3)
     for index in (1, 2, 3):
-        fleet.start_daemon(index)
+        fleet.get_host(index).start_daemon()
         run_adopt(fleet, index, "take-over")
     if not IS_CONTROL:
-        fleet.run_ctl("rollout", "start", "--canary-hosts", "h1", "--bake", "24h")
-    fleet.stop_daemon(3, signal.SIGKILL)
-    require_condition(lambda: fleet.get_fleet_status()["absent_hosts"], "h3 is absent")
+        fleet.run_overlayctl("rollout", "start", "--canary-hosts", "h1", "--bake", "24h")
+    fleet.get_host(3).stop_daemon(signal.SIGKILL)
+    wait_until(lambda: fleet.get_status()["absent_hosts"], "h3 is absent")
     result = run_adopt(fleet, 3, "hand-back", "--force", "--timeout", "10", check=False)
-    return result.returncode != 0, f"hand-back exited {result.returncode}: {result.stdout.strip()}"
+    return result.returncode != 0, f"hand-back exited {result.returncode}: {result.output.strip()}"
 
 
-run_test(test_hand_back)
+run_scenario(test_hand_back, OperatorFleet)

@@ -7,7 +7,8 @@ the next wave must not start. With --control, the operator pauses the rollout fi
 import time
 
 from adopted_fleet import run_adopt, start_kernel_fleet
-from operator_fleet import IS_CONTROL, run_test
+from harness import IS_CONTROL, run_scenario
+from operator_setup import OperatorFleet
 
 BAKE_S = 8
 
@@ -15,18 +16,20 @@ BAKE_S = 8
 def test_hand_back(fleet):
     start_kernel_fleet(fleet, 3)
     for index in (1, 2, 3):
-        fleet.start_daemon(index)
+        fleet.get_host(index).start_daemon()
         run_adopt(fleet, index, "take-over")
-    fleet.run_ctl("rollout", "start", "--by-rack", "--canary-hosts", "h1", "--bake", f"{BAKE_S}s")
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl(
+        "rollout", "start", "--by-rack", "--canary-hosts", "h1", "--bake", f"{BAKE_S}s"
+    )
+    fleet.run_overlayctl("wait")
     if IS_CONTROL:
-        fleet.run_ctl("rollout", "pause")
+        fleet.run_overlayctl("rollout", "pause")
     result = run_adopt(fleet, 1, "hand-back", "--timeout", "5", check=False)
     time.sleep(BAKE_S + 3)
-    line = next(line for line in fleet.run_ctl("status").stdout.splitlines()
+    line = next(line for line in fleet.run_overlayctl("status").output.splitlines()
                 if line.startswith("Rollout"))
     has_bug = result.returncode == 0 and "(canary)" not in line
     return has_bug, f"hand-back exited {result.returncode}; {line}"
 
 
-run_test(test_hand_back)
+run_scenario(test_hand_back, OperatorFleet)

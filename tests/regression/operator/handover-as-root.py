@@ -11,14 +11,8 @@ import shutil
 import signal
 import time
 
-from operator_fleet import (
-    CURRENT_RELEASE,
-    IS_CONTROL,
-    require_condition,
-    run_command,
-    run_test,
-    wait_until,
-)
+from harness import BIN_DIRECTORY, IS_CONTROL, poll_until, run_command, run_scenario, wait_until
+from operator_setup import OperatorFleet
 
 SERVICE_USER_ID = 64123
 CAPABILITIES = "+net_admin,+net_raw"
@@ -26,8 +20,8 @@ CAPABILITIES = "+net_admin,+net_raw"
 
 def test_handover_as_root(fleet):
     fleet.start_fleet(2)
-    fleet.stop_daemon(1)
-    program = shutil.copy(CURRENT_RELEASE / "overlayd", fleet.directory)
+    fleet.get_host(1).stop_daemon()
+    program = shutil.copy(BIN_DIRECTORY / "overlayd", fleet.directory)
     run_command("chown", "-hR", f"{SERVICE_USER_ID}:{SERVICE_USER_ID}", fleet.directory / "h1")
     as_service_user = [
         "setpriv",
@@ -46,32 +40,32 @@ def test_handover_as_root(fleet):
             *prefix,
             program,
             "--config",
-            fleet.get_config_file(1),
+            fleet.get_host(1).config_path,
             *arguments,
         )
 
     def is_live():
-        return fleet.get_host_status(1).get("is_live")
+        return fleet.get_host(1).get_status().get("is_live")
 
     start_overlayd(as_service_user)
-    require_condition(is_live, "h1 is live")
+    wait_until(is_live, "h1 is live")
     exit_status = start_overlayd(
         as_service_user if IS_CONTROL else [], "--handover", "--detach"
     ).wait(30)
     time.sleep(1)
-    fleet.run_ctl("stage", "switched", "--all", "--wait")
+    fleet.run_overlayctl("stage", "switched", "--all", "--wait")
 
     fleet.stop_controller()
-    os.kill(fleet.get_host_status(1)["pid"], signal.SIGKILL)
+    os.kill(fleet.get_host(1).get_status()["pid"], signal.SIGKILL)
     time.sleep(1)
     start_overlayd(as_service_user)
-    has_restarted = wait_until(is_live, 15)
-    print("\n".join(fleet.read_log("h1").splitlines()[-4:]))
+    has_restarted = poll_until(is_live, 15)
+    print("\n".join(fleet.get_host("h1").read_log().splitlines()[-4:]))
     return not has_restarted, (
         f"the handover exited {exit_status} and h1 confirmed switched; after a restart "
         f"without a controller: is_live={has_restarted}, "
-        f"assignment={fleet.get_host_status(1).get('assignment')}"
+        f"assignment={fleet.get_host(1).get_status().get('assignment')}"
     )
 
 
-run_test(test_handover_as_root)
+run_scenario(test_handover_as_root, OperatorFleet)

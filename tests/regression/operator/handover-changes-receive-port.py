@@ -3,25 +3,28 @@
 import time
 
 from adopted_fleet import get_guest, run_adopt, start_kernel_fleet
-from operator_fleet import IS_CONTROL, Stream, run_test, wait_until
+from harness import IS_CONTROL, poll_until, run_scenario
+from operator_setup import OperatorFleet, Stream
 
 
 def test_receive_port(fleet):
     start_kernel_fleet(fleet, 3)
     for index in (1, 2):
-        fleet.start_daemon(index)
+        fleet.get_host(index).start_daemon()
         run_adopt(fleet, index, "take-over")
     streams = [Stream(get_guest(index), get_guest(1), 2000) for index in (2, 3)]
     exit_statuses = []
     for port in range(14790, 14796):
         time.sleep(0.3)
-        fleet.write_config(1, uplink=f"vxlan_receive_port = {14789 if IS_CONTROL else port}")
-        previous = fleet.daemons[1]
-        process = fleet.start_daemon(1, "--handover", should_wait=False)
-        wait_until(lambda: previous.poll() is not None or process.poll() is not None, 15)
+        fleet.get_host(1).write_config(
+            uplink_keys=f"vxlan_receive_port = {14789 if IS_CONTROL else port}"
+        )
+        previous = fleet.get_host(1).daemon
+        process = fleet.get_host(1).start_daemon("--handover", waits=False)
+        poll_until(lambda: previous.poll() is not None or process.poll() is not None, 15)
         exit_statuses.append(process.poll())
         if process.poll() is not None:
-            fleet.daemons[1] = previous
+            fleet.get_host(1).daemon = previous
     time.sleep(0.5)
     counts = [stream.finish_stream(3) for stream in streams]
     return (any(count["lost"] for count in counts),
@@ -29,4 +32,4 @@ def test_receive_port(fleet):
             f"unmanaged host: {counts}")
 
 
-run_test(test_receive_port)
+run_scenario(test_receive_port, OperatorFleet)

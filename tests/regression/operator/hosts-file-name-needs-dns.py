@@ -9,7 +9,8 @@ import socket
 import threading
 import time
 
-from operator_fleet import CONTROLLER_ADDRESS, IS_CONTROL, run_command, run_test, wait_until
+from harness import CONTROLLER_ADDRESS, IS_CONTROL, poll_until, run_command, run_scenario
+from operator_setup import OperatorFleet
 
 JOIN_TIMEOUT_SECONDS = 90
 
@@ -37,15 +38,17 @@ def test_hosts_file(fleet):
 
     if not IS_CONTROL:
         is_answering.clear()
-    run_command("nsenter", "--net=/run/netns/h1", "getent", "ahosts", "controller-1", timeout=3)
+    run_command("nsenter", "--net=/run/netns/h1", "getent", "ahosts", "controller-1", timeout_s=3)
     fleet.stop_controller()
     fleet.start_controller()
     time.sleep(1)
-    has_joined = wait_until(lambda: fleet.get_host_status(1)["is_connected"], JOIN_TIMEOUT_SECONDS)
+    has_joined = poll_until(
+        lambda: fleet.get_host(1).get_status()["is_connected"], JOIN_TIMEOUT_SECONDS
+    )
     return not has_joined, (
         f"getent resolves controller-1 at once; h1 rejoined within {JOIN_TIMEOUT_SECONDS} s: "
-        f"{has_joined}; its last log line: {fleet.read_log('h1').splitlines()[-1][27:]}"
+        f"{has_joined}; its last log line: {fleet.get_host('h1').read_log().splitlines()[-1][27:]}"
     )
 
 
-run_test(test_hosts_file)
+run_scenario(test_hosts_file, OperatorFleet)

@@ -8,17 +8,18 @@ import shutil
 import time
 
 from adopted_fleet import add_guest, get_guest, run_adopt, run_on_host, start_kernel_fleet
-from operator_fleet import IS_CONTROL, Stream, get_address, run_command, run_test
+from harness import IS_CONTROL, run_command, run_scenario
+from operator_setup import OperatorFleet, Stream, get_address
 
 
 def reboot_to_kernel(fleet):
-    fleet.stop_daemon(1)
-    run_command("ip", "link", "delete", "h1")
+    fleet.get_host(1).stop_daemon()
+    run_command("ip", "link", "delete", "h1-eth0")
     run_command("ip", "netns", "delete", "h1")
     for name in ("run", "host"):
         shutil.rmtree(fleet.directory / "h1" / name)
-    fleet.create_host(1, uplink="vxlan_receive_port = 14789")
-    fleet.run_overlayd(1, "gate")
+    fleet.add_host(1, uplink_keys="vxlan_receive_port = 14789")
+    fleet.get_host(1).run_overlayd("gate")
     run_on_host(1, f"""
         sysctl -qw net.ipv6.conf.default.disable_ipv6=1
         ip link add br7 up type bridge
@@ -33,19 +34,19 @@ def reboot_to_kernel(fleet):
 def test_return_to_kernel(fleet):
     start_kernel_fleet(fleet, 2)
     for index in (1, 2):
-        fleet.start_daemon(index)
+        fleet.get_host(index).start_daemon()
         run_adopt(fleet, index, "take-over")
-    fleet.run_ctl("stage", "switched" if IS_CONTROL else "committed", "--all", "--wait")
+    fleet.run_overlayctl("stage", "switched" if IS_CONTROL else "committed", "--all", "--wait")
     reboot_to_kernel(fleet)
     outputs = []
     for command in ("rollback switched --force --wait --skip-absent",
                     "host unmanage h1 --force --wait", "wait"):
-        result = fleet.run_ctl(*command.split(), "--timeout", "8", check=False)
-        outputs.append(f"{command}: exit status {result.returncode}, {result.stdout.strip()!r}")
+        result = fleet.run_overlayctl(*command.split(), "--timeout", "8", check=False)
+        outputs.append(f"{command}: exit status {result.returncode}, {result.output.strip()!r}")
     stream = Stream(get_guest(2), get_guest(1))
     time.sleep(1)
     counts = stream.finish_stream(7)
     return counts["lost"] != 0, "\n".join([*outputs, f"frames to h1: {counts}"])
 
 
-run_test(test_return_to_kernel)
+run_scenario(test_return_to_kernel, OperatorFleet)

@@ -3,18 +3,19 @@
 zero."""
 import json
 
-from operator_fleet import IS_CONTROL, run_test
+from harness import IS_CONTROL, run_scenario
+from operator_setup import OperatorFleet
 
 
 def test_leading_zero(fleet):
     fleet.start_fleet(1)
     argument = "10042" if IS_CONTROL else "010042"
-    result = fleet.run_ctl("network", "add", "shop", "--vni", argument, check=False)
+    result = fleet.run_overlayctl("network", "add", "shop", "--vni", argument, check=False)
     if result.returncode == 2 and not IS_CONTROL:
         return False, f"--vni {argument} is refused"
-    networks = json.loads(fleet.run_ctl("export", "--json").stdout)["network"]
+    networks = json.loads(fleet.run_overlayctl("export", "--json").output)["network"]
     vni = next(network["vni"] for network in networks if network["name"] == "shop")
-    return vni != 10042, f"--vni {argument} printed {result.stdout.strip()!r} and stored VNI {vni}"
+    return vni != 10042, f"--vni {argument} printed {result.output.strip()!r} and stored VNI {vni}"
 
 
-run_test(test_leading_zero)
+run_scenario(test_leading_zero, OperatorFleet)

@@ -10,7 +10,8 @@ import shutil
 import signal
 import time
 
-from operator_fleet import IS_CONTROL, SetupError, Stream, require_condition, run_test
+from harness import IS_CONTROL, SetupError, run_scenario, wait_until
+from operator_setup import OperatorFleet, Stream
 
 # The time between two hosts' reloads within one step of the rotation.
 HOST_INTERVAL_SECONDS = 15
@@ -22,36 +23,39 @@ def test_reload_during_handover(fleet):
 
     def reload_keys(index, content):
         (fleet.credentials / "control.key").write_text(content)
-        fleet.run_ctl("credentials", fleet.credentials)
+        fleet.run_overlayctl("credentials", fleet.credentials)
         shutil.copy(
             fleet.credentials / f"hosts/h{index}/control.key", fleet.directory / f"h{index}/host"
         )
         # An operator repeats a refused command.
-        require_condition(
-            lambda: fleet.run_overlayd(index, "reload-keys", check=False).returncode == 0,
+        wait_until(
+            lambda: fleet.get_host(index).run_overlayd("reload-keys", check=False).returncode == 0,
             f"reload-keys exits 0 on h{index}",
             20,
         )
 
     def wait_for_handover():
-        require_condition(
-            lambda: fleet.get_host_status(1).get("pid") == process.pid, "the handover commits"
+        wait_until(
+            lambda: fleet.get_host(1).get_status().get("pid") == process.pid, "the handover commits"
         )
 
-    fleet.run_ctl("stage", "switched", "--all", "--wait")
+    fleet.run_overlayctl("stage", "switched", "--all", "--wait")
     stream = Stream(3, 1)
     time.sleep(1)
-    fleet.stop_daemon(3, signal.SIGKILL)
+    fleet.get_host(3).stop_daemon(signal.SIGKILL)
     stream.finish_stream(0)
-    fleet.run_ctl("rollback", "legacy", "--force")
-    require_condition(
-        lambda: fleet.get_host_status(1)["assignment"]["stage"] == "legacy", "h1 is assigned legacy"
+    fleet.run_overlayctl("rollback", "legacy", "--force")
+    wait_until(
+        lambda: fleet.get_host(1).get_status()["assignment"]["stage"] == "legacy",
+        "h1 is assigned legacy",
     )
-    process = fleet.start_daemon(1, "--handover", build="overlayd-vxlan", should_wait=False)
-    require_condition(lambda: "handover: retrying" in fleet.read_log("h1"), "the handover waits", 4)
+    process = fleet.get_host(1).start_daemon("--handover", build="overlayd-vxlan", waits=False)
+    wait_until(
+        lambda: "handover: retrying" in fleet.get_host("h1").read_log(), "the handover waits", 4
+    )
     if IS_CONTROL:
         wait_for_handover()
-    elif fleet.get_host_status(1)["pid"] == process.pid:
+    elif fleet.get_host(1).get_status()["pid"] == process.pid:
         raise SetupError("the handover committed before reload-keys")
     for index in (1, 2):
         reload_keys(index, old_key + new_key)
@@ -60,7 +64,7 @@ def test_reload_during_handover(fleet):
     stream = Stream(2, 1)
     reload_keys(2, new_key + old_key)
     time.sleep(HOST_INTERVAL_SECONDS)
-    invalid_count = fleet.get_host_status(1)["counters"]["drop_control_invalid"]
+    invalid_count = fleet.get_host(1).get_status()["counters"]["drop_control_invalid"]
     reload_keys(1, new_key + old_key)
     counts = stream.finish_stream(5)
     return (
@@ -70,4 +74,4 @@ def test_reload_during_handover(fleet):
     )
 
 
-run_test(test_reload_during_handover)
+run_scenario(test_reload_during_handover, OperatorFleet)

@@ -9,7 +9,8 @@ import shutil
 import signal
 import time
 
-from operator_fleet import IS_CONTROL, Stream, require_condition, run_test, wait_until
+from harness import IS_CONTROL, poll_until, run_scenario, wait_until
+from operator_setup import OperatorFleet, Stream
 
 LIVE_TIMEOUT_SECONDS = 25
 
@@ -22,30 +23,30 @@ def test_reload_while_starting(fleet):
             fleet.credentials / f"hosts/h{index}/control.key", fleet.directory / f"h{index}/host"
         )
 
-    fleet.stop_daemon(1, signal.SIGKILL)
+    fleet.get_host(1).stop_daemon(signal.SIGKILL)
     shutil.rmtree(fleet.directory / "h1/run")
     old_key, new_key = (fleet.credentials / "control.key").read_text(), "ab" * 32 + "\n"
     for content in (old_key + new_key, new_key + old_key, new_key):
         (fleet.credentials / "control.key").write_text(content)
-        fleet.run_ctl("credentials", fleet.credentials)
+        fleet.run_overlayctl("credentials", fleet.credentials)
         for index in (2, 3):
             copy_key_file(index)
-            fleet.run_overlayd(index, "reload-keys")
+            fleet.get_host(index).run_overlayd("reload-keys")
     fleet.stop_controller()
 
     if IS_CONTROL:
         copy_key_file(1)
-    fleet.start_daemon(1, should_wait=False)
-    require_condition(lambda: fleet.get_host_status(1), "h1 answers on admin.sock")
+    fleet.get_host(1).start_daemon(waits=False)
+    wait_until(lambda: fleet.get_host(1).get_status(), "h1 answers on admin.sock")
     time.sleep(2)
     copy_key_file(1)
-    result = fleet.run_overlayd(1, "reload-keys", check=False)
+    result = fleet.get_host(1).run_overlayd("reload-keys", check=False)
     if result.returncode != 0:
-        return False, f"reload-keys was refused: {result.stdout.strip()}"
-    if not wait_until(lambda: fleet.get_host_status(1)["is_live"], LIVE_TIMEOUT_SECONDS):
+        return False, f"reload-keys was refused: {result.output.strip()}"
+    if not poll_until(lambda: fleet.get_host(1).get_status()["is_live"], LIVE_TIMEOUT_SECONDS):
         return True, (
             f"reload-keys exited 0, and {LIVE_TIMEOUT_SECONDS} s later h1 still forwards nothing "
-            f"although both witnesses are up: {fleet.get_host_status(1)['error']}"
+            f"although both witnesses are up: {fleet.get_host(1).get_status()['error']}"
         )
     stream = Stream(2, 1)
     time.sleep(1)
@@ -53,4 +54,4 @@ def test_reload_while_starting(fleet):
     return counts["lost"] > 0, f"h1 became live; h2 -> h1: {counts}"
 
 
-run_test(test_reload_while_starting)
+run_scenario(test_reload_while_starting, OperatorFleet)

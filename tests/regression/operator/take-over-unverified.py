@@ -8,7 +8,8 @@ import sys
 import time
 
 from adopted_fleet import get_guest, run_adopt, run_on_host, start_kernel_fleet
-from operator_fleet import IS_CONTROL, Stream, run_test
+from harness import IS_CONTROL, run_scenario
+from operator_setup import OperatorFleet, Stream
 
 
 def test_take_over(fleet):
@@ -18,9 +19,9 @@ def test_take_over(fleet):
                           udp dport != 4789 drop; }; }'""")
     elif not IS_CONTROL:
         (fleet.directory / "h2/host/control.key").write_text("5a" * 32 + "\n")
-    fleet.start_daemon(2)
+    fleet.get_host(2).start_daemon()
     run_adopt(fleet, 2, "take-over")
-    fleet.start_daemon(1)
+    fleet.get_host(1).start_daemon()
     streams = [Stream(get_guest(1), get_guest(2)), Stream(get_guest(2), get_guest(1))]
     time.sleep(0.5)
     result = run_adopt(fleet, 1, "take-over", check=False)
@@ -29,7 +30,7 @@ def test_take_over(fleet):
         stream.is_sending = False
     counts = [stream.finish_stream(7) for stream in streams]
     return (any(count["lost"] for count in counts),
-            f"take-over exited {result.returncode}: {result.stdout.strip()!r}; {counts}")
+            f"take-over exited {result.returncode}: {result.output.strip()!r}; {counts}")
 
 
-run_test(test_take_over)
+run_scenario(test_take_over, OperatorFleet)

@@ -6,21 +6,22 @@ then blocks its name.
 """
 import time
 
-from operator_fleet import IS_CONTROL, get_mac, run_command, run_test
+from harness import IS_CONTROL, format_mac, run_command, run_scenario
+from operator_setup import OperatorFleet
 
 
 def test_removed_vm(fleet):
     fleet.start_fleet(1)
     if IS_CONTROL:
-        fleet.run_ctl("vm", "remove", "vm1", "--wait")
-    fleet.stop_daemon(1)
+        fleet.run_overlayctl("vm", "remove", "vm1", "--wait")
+    fleet.get_host(1).stop_daemon()
     if not IS_CONTROL:
-        fleet.run_ctl("vm", "remove", "vm1")
-    fleet.start_daemon(1)
-    fleet.run_ctl("wait")
+        fleet.run_overlayctl("vm", "remove", "vm1")
+    fleet.get_host(1).start_daemon()
+    fleet.run_overlayctl("wait")
     time.sleep(3)
     has_device = run_command("ip", "-n", "h1", "link", "show", "tap1", check=False).returncode == 0
-    result = fleet.run_ctl(
+    result = fleet.run_overlayctl(
         "vm",
         "add",
         "vm2",
@@ -29,7 +30,7 @@ def test_removed_vm(fleet):
         "--network",
         "tenant",
         "--mac",
-        get_mac(2),
+        format_mac(2),
         "--port",
         "tap",
         "--interface",
@@ -39,7 +40,7 @@ def test_removed_vm(fleet):
         "8",
         check=False,
     )
-    print(result.stdout)
+    print(result.output)
     return (
         has_device or result.returncode != 0,
         f"tap1 exists after its VM's removal: {has_device}; "
@@ -47,4 +48,4 @@ def test_removed_vm(fleet):
     )
 
 
-run_test(test_removed_vm)
+run_scenario(test_removed_vm, OperatorFleet)

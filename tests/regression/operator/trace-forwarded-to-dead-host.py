@@ -4,17 +4,20 @@ import json
 import signal
 import time
 
-from operator_fleet import IS_CONTROL, require_condition, run_test
+from harness import IS_CONTROL, run_scenario, wait_until
+from operator_setup import OperatorFleet
 
 
 def test_trace(fleet):
     fleet.start_fleet(2)
     if not IS_CONTROL:
-        fleet.stop_daemon(2, signal.SIGKILL)
-        require_condition(lambda: fleet.get_fleet_status()["absent_hosts"], "h2 is absent")
+        fleet.get_host(2).stop_daemon(signal.SIGKILL)
+        wait_until(lambda: fleet.get_status()["absent_hosts"], "h2 is absent")
     time.sleep(6)  # Every lease from the start has expired.
-    verdict = json.loads(fleet.run_ctl("trace", "vm1", "vm2", "--json").stdout)["verdict"]
-    return (verdict == "forwarded") != IS_CONTROL, fleet.run_ctl("trace", "vm1", "vm2").stdout
+    verdict = json.loads(fleet.run_overlayctl("trace", "vm1", "vm2", "--json").output)["verdict"]
+    return (verdict == "forwarded") != IS_CONTROL, fleet.run_overlayctl(
+        "trace", "vm1", "vm2"
+    ).output
 
 
-run_test(test_trace)
+run_scenario(test_trace, OperatorFleet)
