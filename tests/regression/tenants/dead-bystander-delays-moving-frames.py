@@ -7,7 +7,8 @@ up, and then while h4 is dead. With --control, h4 stays up.
 
 import time
 
-from tenant_fleet import IS_CONTROL, make_vm, run_test, wait_until
+from harness import IS_CONTROL, run_scenario, wait_until
+from tenants_setup import TenantFleet, make_vm
 
 MAX_EXTRA_DELAY_S = 0.01
 
@@ -31,7 +32,7 @@ def test_move(fleet):
     wait_until(lambda: unicast.received[peer], "frames arrive")
     baseline_s = max(measure_move_delay(fleet, web, unicast, host) for host in ("h2", "h1"))
     if not IS_CONTROL:
-        fleet.kill_process("h4")
+        fleet.get_host("h4").kill_daemon()
     delays_s = []
     for host in ("h2", "h1", "h2"):
         time.sleep(5)
@@ -41,4 +42,4 @@ def test_move(fleet):
         f"{1000 * baseline_s:.0f} ms in the first two")
 
 
-run_test(test_move, host_count=4)
+run_scenario(test_move, TenantFleet, host_count=4)

@@ -9,7 +9,8 @@
 import sys
 import time
 
-from tenant_fleet import IS_CONTROL, make_vm, run_test, wait_until
+from harness import IS_CONTROL, run_scenario, wait_until
+from tenants_setup import TenantFleet, make_vm
 
 NETWORKS = [{"name": "blue", "vni": 100}]
 
@@ -56,4 +57,4 @@ def test_routes(fleet):
     )
 
 
-run_test(test_routes)
+run_scenario(test_routes, TenantFleet)

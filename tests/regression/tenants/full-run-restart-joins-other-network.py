@@ -9,7 +9,8 @@ import contextlib
 import shutil
 import time
 
-from tenant_fleet import IS_CONTROL, make_vm, run_command, run_test, wait_until
+from harness import IS_CONTROL, run_command, run_scenario, wait_until
+from tenants_setup import TenantFleet, make_vm
 
 NETWORKS = [{"name": "blue", "vni": 100}, {"name": "red", "vni": 200}]
 
@@ -22,11 +23,11 @@ def fill_directory(directory):
 
 def test_restart(fleet):
     runtime_directory = fleet.directory / "h1" / "run"
-    fleet.kill_process("h1")
+    fleet.get_host("h1").kill_daemon()
     shutil.rmtree(runtime_directory)
     runtime_directory.mkdir()
     run_command("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", runtime_directory)
-    fleet.start_host("h1")
+    fleet.get_host("h1").start_daemon(waits=False)
     vms = [make_vm("web", "h1", 1, "blue"), make_vm("web-new", "h1", 2, "red"),
            make_vm("red-client", "h2", 3, "red")]
     fleet.apply_inventory(NETWORKS, vms, "--wait")
@@ -42,10 +43,13 @@ def test_restart(fleet):
             fill_directory(runtime_directory)
             fleet.apply_inventory(NETWORKS, inventory_vms, "--wait")
         fill_directory(runtime_directory)
-        wait_until(lambda: "cannot write" in fleet.get_status("h1")["error"], "the record is lost")
+        wait_until(
+            lambda: "cannot write" in fleet.get_host("h1").get_status()["error"],
+            "the record is lost",
+        )
     earlier_count = len(stream.received[blue_guest])
-    fleet.kill_process("h1")
-    fleet.start_host("h1")
+    fleet.get_host("h1").kill_daemon()
+    fleet.get_host("h1").start_daemon(waits=False)
     time.sleep(6)
     fleet.stop_streams()
     frame_count = len(stream.received[blue_guest])
@@ -53,4 +57,4 @@ def test_restart(fleet):
                          f"restart, and {frame_count} after it")
 
 
-run_test(test_restart, host_count=2)
+run_scenario(test_restart, TenantFleet, host_count=2)

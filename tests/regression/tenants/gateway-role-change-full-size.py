@@ -7,7 +7,8 @@ reach the controller during the change. With --control, the frames have room for
 
 import time
 
-from tenant_fleet import IS_CONTROL, SetupError, make_vm, run_test, wait_until
+from harness import IS_CONTROL, SetupError, run_scenario, wait_until
+from tenants_setup import TenantFleet, make_vm
 
 UNLISTED_MAC = "02:aa:aa:aa:aa:aa"
 GROUP_MAC = "01:80:c2:00:00:14"
@@ -46,4 +47,4 @@ def test_role_change(fleet):
     )
 
 
-run_test(test_role_change, host_count=2)
+run_scenario(test_role_change, TenantFleet, host_count=2)

@@ -7,7 +7,8 @@ their IP destination does not imply. With --control, they are broadcasts.
 
 import time
 
-from tenant_fleet import IS_CONTROL, make_vm, run_test, wait_until
+from harness import IS_CONTROL, run_scenario, wait_until
+from tenants_setup import TenantFleet, make_vm
 
 UNLISTED_MAC = "02:aa:aa:aa:aa:aa"
 GROUP_MAC = "ff:ff:ff:ff:ff:ff" if IS_CONTROL else "01:80:c2:00:00:14"
@@ -36,4 +37,4 @@ def test_role_change(fleet):
     return count, f"the client received {count} of {stream.sent_count} denied frames"
 
 
-run_test(test_role_change, host_count=2)
+run_scenario(test_role_change, TenantFleet, host_count=2)

@@ -10,8 +10,8 @@ import socket
 import subprocess
 import time
 
-from tenant_fleet import BIN_DIRECTORY, IS_CONTROL, SetupError, make_vm, run_command, run_test
-from tenant_fleet import wait_until
+from harness import BIN_DIRECTORY, IS_CONTROL, SetupError, run_command, run_scenario, wait_until
+from tenants_setup import TenantFleet, make_vm
 
 IMAGE_DIRECTORY = BIN_DIRECTORY.parent / "guest"
 GUEST_ADDRESS = "192.168.7.2"
@@ -23,6 +23,7 @@ class QemuProcess:
 
     def __init__(self, fleet, host, vm, *arguments):
         monitor_path = fleet.directory / f"{host}.qmp"
+        socket_path = fleet.get_host(host).get_socket_path(vm["name"])
         self.process = subprocess.Popen(
             [
                 "qemu-system-x86_64",
@@ -34,7 +35,7 @@ class QemuProcess:
                 "-machine",
                 "pc,accel=tcg,memory-backend=memory",
                 "-chardev",
-                f"socket,id=port0,path={fleet.get_socket_path(host, vm['name'])},reconnect=1",
+                f"socket,id=port0,path={socket_path},reconnect=1",
                 "-netdev",
                 "vhost-user,id=net0,chardev=port0",
                 "-device",
@@ -92,7 +93,7 @@ def count_replies(request_count):
         1,
         GUEST_ADDRESS,
         check=False,
-    ).stdout.count("bytes from")
+    ).output.count("bytes from")
 
 
 def test_migration(fleet):
@@ -130,8 +131,8 @@ def test_migration(fleet):
     )
     source.execute_command("migrate", uri=uri)
     source.wait_for_migration("pre-switchover")
-    fleet.kill_process("h2")
-    fleet.start_host("h2")
+    fleet.get_host("h2").kill_daemon()
+    fleet.get_host("h2").start_daemon(waits=False)
     time.sleep(3 if IS_CONTROL else 0.1)
     source.execute_command("migrate-continue", state="pre-switchover")
     source.wait_for_migration("completed")
@@ -139,7 +140,7 @@ def test_migration(fleet):
     result = fleet.log_overlayctl("wait", "--moves", timeout_s=10)
     time.sleep(10)
     reply_count = count_replies(PING_COUNT)
-    status = fleet.get_status("h2")
+    status = fleet.get_host("h2").get_status()
     return reply_count == 0 and not status.get("error"), (
         f"wait --moves exited {result.returncode}; 10 s later the guest answers {reply_count} of "
         f"{PING_COUNT} pings; h2 shows it as {status['ports'][0]['guest']}, with error "
@@ -147,4 +148,4 @@ def test_migration(fleet):
     )
 
 
-run_test(test_migration)
+run_scenario(test_migration, TenantFleet)

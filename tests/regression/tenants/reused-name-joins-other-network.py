@@ -8,7 +8,8 @@ MAC addresses stay. Each guest reconnects to its own socket path, as docs/qemu.m
 
 import time
 
-from tenant_fleet import IS_CONTROL, make_vm, run_test, wait_until
+from harness import IS_CONTROL, run_scenario, wait_until
+from tenants_setup import TenantFleet, make_vm
 
 NETWORKS = [{"name": "blue", "vni": 100}, {"name": "red", "vni": 200}]
 
@@ -30,4 +31,4 @@ def test_rename(fleet):
                          f"of {stream.sent_count} frames of network red")
 
 
-run_test(test_rename, host_count=2)
+run_scenario(test_rename, TenantFleet, host_count=2)

@@ -7,7 +7,8 @@ VNI.
 
 import time
 
-from tenant_fleet import IS_CONTROL, make_vm, run_command, run_test, wait_until
+from harness import IS_CONTROL, run_command, run_scenario, wait_until
+from tenants_setup import TenantFleet, make_vm
 
 
 def test_reuse(fleet):
@@ -22,7 +23,7 @@ def test_reuse(fleet):
     vms = [make_vm("red-web", "h1", 1, "red", "tap0"), make_vm("red-client", "h2", 2, "red")]
     result = fleet.log_overlayctl("apply", fleet.write_inventory([network], vms), "--wait",
                                   timeout_s=3)
-    wait_until(fleet.get_socket_path("h2", "red-client").exists, "red-client has a port")
+    wait_until(fleet.get_host("h2").get_socket_path("red-client").exists, "red-client has a port")
     stream = fleet.start_stream(fleet.attach_guest(vms[1]), vms[0]["mac"])
     time.sleep(2)
     fleet.stop_streams()
@@ -31,4 +32,4 @@ def test_reuse(fleet):
                          f"of {stream.sent_count} frames of network red")
 
 
-run_test(test_reuse, host_count=2)
+run_scenario(test_reuse, TenantFleet, host_count=2)

@@ -10,7 +10,8 @@ import socket
 import threading
 import time
 
-from tenant_fleet import IS_CONTROL, make_vm, parse_mac, run_test, wait_until
+from harness import IS_CONTROL, parse_mac, run_scenario, wait_until
+from tenants_setup import TenantFleet, make_vm
 
 GROUP_MAC = "01:80:c2:00:00:14"
 FRAME_SIZE = 1900
@@ -42,4 +43,4 @@ def test_event_headers(fleet):
     return wrong, f"{len(wrong)} of {len(destinations)} events have a destination of {set(wrong)}"
 
 
-run_test(test_event_headers)
+run_scenario(test_event_headers, TenantFleet)
