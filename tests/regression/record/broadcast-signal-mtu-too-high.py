@@ -7,7 +7,9 @@ The paths from h0 to h1 and h2 have MTUs of 1,500 and 1,400. With --control both
 import sys
 import time
 
-from cluster import BROADCAST, Cluster, Guest, SetupError, run_isolated
+from harness import SetupError, run_isolated
+from record_setup import Cluster
+from recorded_traffic import BROADCAST, Guest
 
 SMALLEST_PATH_MTU = 1400
 VXLAN_OVERHEAD = 50

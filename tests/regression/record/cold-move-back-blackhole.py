@@ -5,11 +5,12 @@ The VM migrates from h0 to h1, stops there, and is relocated to h0. The controll
 h0 are delayed by 500 ms until the second command has returned. --control leaves out that delay.
 """
 
-import json
 import sys
 import time
 
-from cluster import Cluster, Guest, get_time, run_isolated
+from harness import run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest, get_time
 
 SENDERS = ("sender1", "sender2")
 OBSERVATION_S = 20
@@ -27,7 +28,7 @@ def main():
     traffic = cluster.traffic
     rule = cluster.add_rule(
         {"extra_delay_us": 1 if "--control" in sys.argv else 500_000},
-        sources=cluster.controllers,
+        sources=cluster.controller_names,
         destinations=["h0"],
     )
     cluster.check_ctl("vm", "move", "web", "h1", "--wait")
@@ -48,7 +49,7 @@ def main():
     time.sleep(0.5)
     cluster.run_ctl("status")
     cluster.run_ctl("trace", "sender2", "web")
-    counters = json.loads(cluster.run_overlayd("h0", "status", "--json")[1])["counters"]
+    counters = cluster.get_host("h0").get_status()["counters"]
     print(
         "drops on h0:",
         {name: count for name, count in counters.items() if name.startswith("drop_") and count},

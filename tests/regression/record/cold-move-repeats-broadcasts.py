@@ -8,7 +8,9 @@
 import sys
 import time
 
-from cluster import BROADCAST, Cluster, Guest, run_isolated
+from harness import run_isolated
+from record_setup import Cluster
+from recorded_traffic import BROADCAST, Guest
 
 
 def main():
@@ -23,7 +25,7 @@ def main():
     traffic.add_flow("sender", BROADCAST, 1000)
     if "--no-delay" not in sys.argv:
         cluster.add_rule(
-            {"extra_delay_us": 20_000}, sources=cluster.controllers, destinations=["h0"]
+            {"extra_delay_us": 20_000}, sources=cluster.controller_names, destinations=["h0"]
         )
     time.sleep(0.5)
     guest.stop()

@@ -9,7 +9,9 @@ h0 is cut off with `web`, which is then started on h1 beside `neighbor`. `neighb
 import sys
 import time
 
-from cluster import BROADCAST, Cluster, Guest, SetupError, run_isolated
+from harness import SetupError, run_isolated
+from record_setup import Cluster
+from recorded_traffic import BROADCAST, Guest
 
 
 def main():
@@ -27,7 +29,7 @@ def main():
     cluster.add_partition(["h0"])
     time.sleep(0.5)
     cluster.add_rule(
-        {"extra_delay_us": 1_500_000}, sources=cluster.controllers, destinations=[sender.host]
+        {"extra_delay_us": 1_500_000}, sources=cluster.controller_names, destinations=[sender.host]
     )
     cluster.check_ctl("vm", "move", "web", "h1", "--cold")
     guest.start("h1")

@@ -8,7 +8,9 @@ across a partition of 1 s. With --control, h2 stays alive.
 import sys
 import time
 
-from cluster import Cluster, Guest, SetupError, get_time, run_isolated
+from harness import SetupError, run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest, get_time
 
 BACKLOG_FRAME_COUNT = 7500
 

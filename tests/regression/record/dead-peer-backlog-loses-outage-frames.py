@@ -8,7 +8,9 @@ for 2.5 s, in which another tenant sends 12 MB. With --control, no host dies.
 import sys
 import time
 
-from cluster import Cluster, Guest, SetupError, get_time, run_isolated, start_thread
+from harness import SetupError, run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest, get_time, start_thread
 
 BULK_FRAMES_PER_SECOND = 14000
 BULK_FRAME_SIZE = 1414
@@ -23,7 +25,7 @@ def send_bulk_frames(source, destination, end_time, sent_counts):
         due_count = int((now - start_time) * BULK_FRAMES_PER_SECOND) - sent_counts[0]
         with Guest.io_lock:
             for _ in range(min(due_count, 200)):
-                sent_counts[0] += source.device.send_frame(frame)
+                sent_counts[0] += source.device.try_send_frame(frame)
         time.sleep(0.002)
 
 

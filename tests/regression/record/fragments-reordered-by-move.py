@@ -10,7 +10,9 @@ import struct
 import sys
 import time
 
-from cluster import LABEL, MAGIC, Cluster, Guest, SetupError, run_isolated
+from harness import SetupError, run_isolated
+from record_setup import Cluster
+from recorded_traffic import LABEL, MAGIC, Guest
 
 FLOW_COUNT = 16
 MORE_FRAGMENTS = 0x2000
@@ -29,9 +31,15 @@ def send_part(source, destination, flow, part):
     payload = (bytes(8) if part == LAST_FRAGMENT else udp_header) + LABEL.pack(
         MAGIC, 3 * flow + part)
     with source.io_lock:
-        source.device.send_frame(destination.mac + source.mac + b"\x08\x00" + header[:10] +
-                                 checksum.to_bytes(2, "big") + header[12:] +
-                                 payload.ljust(FRAGMENT_SIZE, b"\0"))
+        source.device.try_send_frame(
+            destination.mac
+            + source.mac
+            + b"\x08\x00"
+            + header[:10]
+            + checksum.to_bytes(2, "big")
+            + header[12:]
+            + payload.ljust(FRAGMENT_SIZE, b"\0")
+        )
 
 
 def main():

@@ -7,7 +7,9 @@ A guest sends 10 MB into a partition of under 5 s. With --control, it sends 5 MB
 import sys
 import time
 
-from cluster import Cluster, Guest, SetupError, get_time, run_isolated
+from harness import SetupError, run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest, get_time
 
 IP_SIZE = 1000
 FRAMES_PER_SECOND = 5000

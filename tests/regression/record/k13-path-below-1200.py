@@ -4,7 +4,9 @@
 import sys
 import time
 
-from cluster import Cluster, Guest, run_isolated
+from harness import run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest
 
 
 def main():

@@ -12,7 +12,9 @@ import sys
 import time
 from pathlib import Path
 
-from cluster import Cluster, Guest, SetupError, run_isolated
+from harness import SetupError, run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest
 
 SHARED_MAC = bytes.fromhex("00005e000101")
 UNLISTED_MAC = bytes.fromhex("02aaaaaaaaaa")
@@ -40,7 +42,7 @@ def main():
     traffic = cluster.traffic
     traffic.add_flow("gateway", "database", flow=FROM_ALIAS_FLOW)
     time.sleep(1)
-    cluster.add_partition(["h1"], cluster.controllers)
+    cluster.add_partition(["h1"], cluster.controller_names)
     worker = cluster.guests["worker"] = Guest("worker", "blue", 6, "h0", tags=[2])
     cluster.apply_inventory()
     worker.start()

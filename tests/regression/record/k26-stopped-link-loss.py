@@ -5,48 +5,35 @@ h0 has a vhost-user uplink, whose driver is overlay-fabric. It sends to the unma
 fabric is paused. With --control, the pause lasts 0.5 s.
 """
 
-import json
 import signal
 import sys
 import time
-from pathlib import Path
 
-from cluster import WORK_DIRECTORY, Cluster, Guest, run_isolated
-
-UPLINK_PATH = WORK_DIRECTORY / "uplink.sock"
+from harness import run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest
 
 
 def main():
     guests = [Guest("client", "red", 1, "h0"), Guest("web", "red", 2, "h1")]
     cluster = Cluster(2, {"red": "vni = 100"}, guests, replica_count=1)
+    uplink_path = cluster.directory / "uplink.sock"
     cluster.host_settings["h0"] = (
-        f'[uplink]\ntype = "vhost-user"\nsocket_paths = ["{UPLINK_PATH}"]')
-    write_text = Path.write_text
-
-    def add_uplink_socket(path, text):
-        if path.name == "fabric.json":
-            config = json.loads(text)
-            for endpoint in config["endpoints"]:
-                if endpoint["name"] == "h0":
-                    endpoint["vhost_user_socket"] = str(UPLINK_PATH)
-            text = json.dumps(config)
-        return write_text(path, text)
-
-    # The harness has no option for the fabric's endpoints.
-    Path.write_text = add_uplink_socket
+        f'[uplink]\ntype = "vhost-user"\nsocket_paths = ["{uplink_path}"]')
+    cluster.endpoint_keys["h0"] = {"vhost_user_socket": str(uplink_path)}
     traffic = cluster.start().traffic
     cluster.check_ctl("host", "unmanage", "h1", "--wait")
     time.sleep(6)
     traffic.add_flow("client", "web", frames_per_s=5000)
     time.sleep(1)
     for _ in range(3):
-        cluster._fabric.send_signal(signal.SIGSTOP)
+        cluster.underlay.process.send_signal(signal.SIGSTOP)
         time.sleep(0.5 if "--control" in sys.argv else 2)
-        cluster._fabric.send_signal(signal.SIGCONT)
+        cluster.underlay.process.send_signal(signal.SIGCONT)
         time.sleep(1)
     traffic.streams = []
     time.sleep(4)
-    counters = json.loads(cluster.run_overlayd("h0", "status", "--json")[1])["counters"]
+    counters = cluster.get_host("h0").get_status()["counters"]
     sent_count, delivered_count = traffic.count_frames("client", "web")
     is_broken = delivered_count < sent_count
     print(f"{'FAILED' if is_broken else 'PASSED'}: {sent_count - delivered_count} of {sent_count} "

@@ -7,7 +7,9 @@ With --control, the outage lasts 1 s, which is long enough for the lanes to paus
 import sys
 import time
 
-from cluster import Guest, run_isolated, start_repairing_pair
+from harness import run_isolated
+from record_setup import start_repairing_pair
+from recorded_traffic import Guest
 
 
 def main():

@@ -9,7 +9,9 @@ import argparse
 import itertools
 import time
 
-from cluster import Cluster, Guest, run_isolated
+from harness import run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest
 
 IP_SIZES = (200, 1300, 200, 1400, 200, 1480)
 MAX_FITTING_IP_SIZE = 1386

@@ -9,7 +9,9 @@ h0. The host of `backup` is silent, so h1 still pulls from h0 when they arrive. 
 import sys
 import time
 
-from cluster import Cluster, Guest, SetupError, run_isolated
+from harness import SetupError, run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest
 
 SHARED_MAC = bytes.fromhex("00005e000101")
 FROM_ALIAS_FLOW = 4

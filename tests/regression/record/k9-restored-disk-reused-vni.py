@@ -9,7 +9,9 @@ h1 reboot on disks from before that, and h0 starts red's VM again. They reach on
 import sys
 import time
 
-from cluster import BROADCAST, Cluster, Guest, run_isolated
+from harness import run_isolated
+from record_setup import Cluster
+from recorded_traffic import BROADCAST, Guest
 
 
 def main():

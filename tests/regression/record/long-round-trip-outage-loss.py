@@ -8,7 +8,9 @@ round trip is 20 ms. With --distant, it is 600 ms, and the flow has 200 frames/s
 import sys
 import time
 
-from cluster import Guest, run_isolated, start_repairing_pair
+from harness import run_isolated
+from record_setup import start_repairing_pair
+from recorded_traffic import Guest
 
 OUTAGE_COUNT = 3
 

@@ -8,7 +8,9 @@ host stays connected.
 import sys
 import time
 
-from cluster import Cluster, Guest, SetupError, run_isolated
+from harness import SetupError, run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest
 
 EXTRA_MAC = bytes.fromhex("060000000001")
 GROUP_MAC = bytes.fromhex("0180c2000014")
@@ -20,7 +22,7 @@ def count_delivered(cluster, sender):
     cluster.traffic.unknown_frames.clear()
     for _ in range(FRAME_COUNT):
         with sender.io_lock:
-            sender.device.send_frame(frame)
+            sender.device.try_send_frame(frame)
         time.sleep(0.01)
     time.sleep(1)
     return sum(text == frame.hex() for _, _, text in cluster.traffic.unknown_frames)
@@ -33,7 +35,7 @@ def main():
     if count_delivered(cluster, sender) != FRAME_COUNT:
         raise SetupError("the multicast is not delivered before the change")
     if "--control" not in sys.argv:
-        cluster.add_partition(["h1"], cluster.controllers)
+        cluster.add_partition(["h1"], cluster.controller_names)
     sender.settings["is_gateway"] = True
     cluster.apply_inventory()
     time.sleep(1)

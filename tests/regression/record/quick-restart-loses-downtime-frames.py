@@ -9,7 +9,9 @@ import signal
 import sys
 import time
 
-from cluster import Guest, get_time, run_isolated, start_repairing_pair
+from harness import run_isolated
+from record_setup import start_repairing_pair
+from recorded_traffic import Guest, get_time
 
 RESTART_COUNT = 8
 

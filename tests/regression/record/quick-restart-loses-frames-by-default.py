@@ -10,7 +10,9 @@ import signal
 import sys
 import time
 
-from cluster import Cluster, Guest, get_time, run_isolated
+from harness import run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest, get_time
 
 RESTART_COUNT = 8
 

@@ -8,7 +8,9 @@ after the lease has ended fit in hold_capacity_mib. With --control, the outage l
 import sys
 import time
 
-from cluster import Cluster, Guest, run_isolated
+from harness import run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest
 
 
 def main():

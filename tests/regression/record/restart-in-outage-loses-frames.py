@@ -7,7 +7,9 @@ With --control, nothing restarts.
 import sys
 import time
 
-from cluster import Cluster, Guest, run_isolated
+from harness import run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest
 
 
 def main():

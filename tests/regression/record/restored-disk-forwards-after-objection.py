@@ -14,8 +14,9 @@ import socket
 import sys
 import time
 
-from cluster import (BROADCAST, CLONE_NEWNET, LIBC, MAGIC, Cluster, Guest, get_time, run_isolated,
-                     start_thread)
+from harness import enter_namespace, run_isolated
+from record_setup import Cluster
+from recorded_traffic import BROADCAST, MAGIC, Guest, get_time, start_thread
 
 
 class MixedCluster(Cluster):
@@ -28,9 +29,7 @@ class MixedCluster(Cluster):
 
 
 def record_arrivals(arrival_times):
-    with open("/run/netns/h3") as namespace:
-        LIBC.setns(namespace.fileno(), CLONE_NEWNET)
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as receiver:
+    with enter_namespace("h3"), socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as receiver:
         receiver.bind(("", 4789))
         while True:
             if MAGIC in receiver.recv(2048):

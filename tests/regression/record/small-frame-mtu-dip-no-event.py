@@ -9,7 +9,9 @@ import itertools
 import sys
 import time
 
-from cluster import Cluster, Guest, run_isolated
+from harness import run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest
 
 PATH_MTU = 1300 if "--control" in sys.argv else 1000
 

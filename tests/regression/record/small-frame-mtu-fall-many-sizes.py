@@ -9,7 +9,9 @@ import random
 import sys
 import time
 
-from cluster import Cluster, Guest, run_isolated
+from harness import run_isolated
+from record_setup import Cluster
+from recorded_traffic import Guest
 
 SIZE_STEP = 100 if "--control" in sys.argv else 1
 
