@@ -377,6 +377,12 @@ link set vx-{network} up
         self.processes[name].send_signal(signal.SIGKILL)
         await self.processes[name].wait()
 
+    def kill_processes(self):
+        """Leaves the CPUs to the judge."""
+        for process in self.processes.values():
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+
     def expect_exits(self):
         for watcher in self._exit_watchers.values():
             watcher.cancel()

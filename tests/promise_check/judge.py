@@ -1,8 +1,10 @@
 """Checks a record against the promises. It uses the guests' rows and the fault log alone."""
 
+import bisect
 import collections
 import functools
 import itertools
+import math
 
 from edit_judge import check_edits
 from environment import Environment
@@ -22,6 +24,7 @@ STALL_FACTOR = 4
 # While a host's disk has the stage on the left, no other may have one from the right on.
 BARRIERS = {"legacy": "committed", "expanded": "committed", "switched": "contracted"}
 MAX_EXAMPLE_COUNT = 4
+MAX_BURST_GAP_NS = 500_000_000
 # P7's 10 ms and the 6 round trips of a lease, a drain and a probe.
 MIN_ATTRIBUTED_DELAY_NS = 34_000_000
 MEASUREMENT_TYPES = ("disk", "stall", "environment", "export")
@@ -59,6 +62,7 @@ class Judge:
         self._environment = Environment(record)
         self._stalls = [(event["start_ns"], event["end_ns"])
                         for event in select_events(record.events, "stall")]
+        self._max_stall_ns = max((end - start for start, end in self._stalls), default=0)
         self._get_way = functools.cache(
             lambda source, destination: Way(record.plan, self._events, self._vms[source],
                                             self._vms[destination]))
@@ -169,8 +173,10 @@ class Judge:
 
     def _get_due_time_ns(self, way, sent_ns, allowance_ns):
         due_ns = way.get_due_time_ns(sent_ns, allowance_ns)
-        stall_ns = max((end_ns - start_ns for start_ns, end_ns in self._stalls
-                        if start_ns <= due_ns and sent_ns <= end_ns), default=0)
+        first = bisect.bisect_left(self._stalls, (sent_ns - self._max_stall_ns,))
+        last = bisect.bisect(self._stalls, (due_ns, math.inf))
+        stall_ns = max((end_ns - start_ns for start_ns, end_ns in self._stalls[first:last]
+                        if sent_ns <= end_ns), default=0)
         return way.get_due_time_ns(sent_ns, allowance_ns + STALL_FACTOR * stall_ns)
 
     def _check_copy(self, row, destination):
@@ -325,6 +331,19 @@ def format_verdict(record, verdict):
                   in groups[:MAX_EXAMPLE_COUNT]]
     lines.append(f"{'FAILED' if verdict.violations else 'PASSED'}: seed {record.plan.seed}")
     return "\n".join(lines)
+
+
+def format_violations(record, verdict):
+    """Lists every burst of violations with one name and subject, in the order of time."""
+    origin_ns = select_events(record.events, "origin")[0]["start_ns"]
+    bursts = []
+    for (name, subject), cases in verdict.violations.items():
+        for first_ns, last_ns in merge_intervals(((case[0], case[0]) for case in cases),
+                                                 MAX_BURST_GAP_NS):
+            burst = sorted(case for case in cases if first_ns <= case[0] <= last_ns)
+            bursts.append((first_ns, last_ns, f"{name}: {len(burst):,} x {subject}; {burst[0][1]}"))
+    return "".join(f"{(first_ns - origin_ns) / 1e9:.3f} to {(last_ns - origin_ns) / 1e9:.3f} s: "
+                   f"{text}\n" for first_ns, last_ns, text in sorted(bursts))
 
 
 def format_fault_log(record):
