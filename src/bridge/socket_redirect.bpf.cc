@@ -42,6 +42,11 @@ extern "C" [[gnu::section("socket")]] int overlay_select(__sk_buff* skb) {
       !is_vxlan_packet(tunnel, state->vxlan_port)) {
     return 0;
   }
+  // A frame of classifier/tunnel_detour.h returns to its `external` device.
+  constexpr Ipv4Address kLoopbackAddress = 0x7f000001;
+  if (load_big_endian<Ipv4Address>(ip + 16) == kLoopbackAddress) {
+    return 0;
+  }
   const bool is_owner = state->owner == kOwnerDaemon;
   const bool is_control = is_control_message(tunnel);
   if (verdict != kVerdictDaemon && !is_owner && !is_control) {

@@ -89,7 +89,7 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
         overlay_subtract_relayed(skb);
       }
       if (has_detour_address(skb)) {
-        return finish_detour(skb, *state, *device);
+        return finish_detour(skb, *state, get_frame_vni(skb, *device));
       }
       accept_proxy_reply(skb, *state, *device);
       save_tc_index(skb);

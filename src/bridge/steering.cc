@@ -11,11 +11,13 @@
 #include <atomic>
 #include <chrono>
 
+#include "bridge/attachment_group.h"
 #include "bridge/bpf_object.h"
 #include "bridge/fast_path/tunnel_detours.h"
 #include "bridge/vxlan_network.h"
 #include "datapath/adopted/transmit_tables.h"
 #include "io/bridge_port_filter.h"
+#include "io/table_backup.h"
 #include "wire/udp_port.h"
 
 OVERLAY_EMBED_FILE(steering_object, BPF_OBJECT_PATH);
@@ -41,6 +43,8 @@ void disable_offloads(std::string_view name) {
   common::check_system_call(ioctl(handle.get(), SIOCETHTOOL, &request),
                             fmt::format("turn off the offloads of {}", name));
 }
+
+bool is_bridge_port(SteeringRole role) { return role == kRoleGuest || role == kRoleTunnel; }
 
 /// Never 0.
 uint32_t get_program_checksum() {
@@ -149,6 +153,12 @@ void Steering::update_programs(Netlink& netlink) {
       }
     }
   }
+  // Release 0.4.0 sets no group.
+  for (const auto& [ifindex, device] : list_devices()) {
+    if (is_bridge_port(device.role) && find_program(ifindex, kEgressSite)) {
+      join_attachment_group(ifindex);
+    }
+  }
   state_->program_checksum = get_program_checksum();
   map_receiver_sets();
 }
@@ -179,8 +189,13 @@ void Steering::restore_segmenter(Netlink& netlink, std::span<const Link> links) 
 
 void Steering::remove_classifier(Netlink& netlink) {
   io::BridgePortFilter().remove_tables();
+  // The mirror of a paused device keeper would block the ports in the default group.
+  const bool is_filter_removed = io::wait_for_mirror_removal(std::chrono::seconds(1));
   for (const Link& link : netlink.list_links()) {
     if (link.name != kSegmenterOutputName) {
+      if (is_filter_removed && link.master_ifindex != 0) {
+        leave_attachment_group(link.ifindex);
+      }
       detach_program(link.ifindex, kIngressSite);
       detach_program(link.ifindex, kEgressSite);
       detach_program(link.ifindex, kHandBackSite);
@@ -217,6 +232,9 @@ bool Steering::attach_device(int ifindex, const SteeringDevice& device) {
     is_new |= attach_program(site.is_egress ? egress_program_.get() : ingress_program_.get(),
                              ifindex, site, static_cast<HookType>(state_->hook_type));
   }
+  if (is_bridge_port(device.role)) {
+    join_attachment_group(ifindex);
+  }
   return is_new;
 }
 
@@ -238,6 +256,10 @@ void Steering::attach_uplink(int ifindex) {
 }
 
 void Steering::detach_device(int ifindex) {
+  if (const std::optional<SteeringDevice> device = find_device(ifindex);
+      device && is_bridge_port(device->role)) {
+    leave_attachment_group(ifindex);
+  }
   devices_.remove_entry(ifindex);
   detach_program(ifindex, kIngressSite);
   detach_program(ifindex, kEgressSite);

@@ -15,9 +15,12 @@ inline constexpr const char* kAdoptedTableName = "overlayd";
 /// NFPROTO_BRIDGE and NFPROTO_INET, whose header conflicts with the C library's.
 inline constexpr std::array<uint8_t, 2> kAdoptedTableFamilies = {7, 1};
 
-/// This chain opens ports, which only the original has the evidence for. It has no hook in a
-/// mirror.
-inline constexpr const char* kUnmirroredChain = "input";
+/// This chain opens ports, which only the original has the evidence for.
+inline constexpr const char* kInputChain = "input";
+inline constexpr const char* kSetFlagChain = "set-flag";
+inline constexpr const char* kClearFlagChain = "clear-flag";
+/// They have neither a hook nor rules in a mirror.
+inline constexpr std::array kUnmirroredChains = {kInputChain, kSetFlagChain, kClearFlagChain};
 
 /// A table that `nft -f` loads from a saved ruleset would be stale, and may even outlast the
 /// adoption. So its chains jump to the empty kSavedCopyChain before they change or drop a packet.

@@ -130,6 +130,11 @@ void put_flag_store(nl_msg* message, FlagState state) {
   put_meta_store(message, NFT_META_PRIORITY);
 }
 
+void put_group_match(nl_msg* message, uint32_t meta_key, uint32_t group) {
+  put_meta_load(message, meta_key);
+  put_comparison(message, NFT_CMP_EQ, view_bytes(group));
+}
+
 /// The flag tells the mirror that this table has judged the frame.
 void add_forward_hooks(Batch& batch) {
   const auto add_flag_rule = [&](const char* chain, FlagState old_state, FlagState new_state) {
@@ -139,14 +144,36 @@ void add_forward_hooks(Batch& batch) {
     });
   };
   batch.add_chain(NFPROTO_BRIDGE, "forward", Hook{NF_BR_FORWARD, 0});
+  // Most frames end here. The mirror needs no flag for them, because this rule has no set.
+  batch.add_rule(NFPROTO_BRIDGE, "forward", [](nl_msg* message) {
+    put_group_match(message, NFT_META_IIFGROUP, kAttachedDeviceGroup);
+    put_group_match(message, NFT_META_OIFGROUP, kAttachedDeviceGroup);
+    put_verdict(message, NF_ACCEPT);
+  });
   add_saved_copy_rule(batch, NFPROTO_BRIDGE, "forward");
   batch.add_rule(NFPROTO_BRIDGE, "forward", [](nl_msg* message) {
     put_flag_match(message, FlagState::kSet);
     put_verdict(message, NF_ACCEPT);
   });
-  add_flag_rule("forward", FlagState::kClear, FlagState::kSet);
-  batch.add_chain(NFPROTO_BRIDGE, "clear-flag", Hook{NF_BR_FORWARD, 2});
-  add_flag_rule("clear-flag", FlagState::kSet, FlagState::kClear);
+  batch.add_chain(NFPROTO_BRIDGE, kSetFlagChain);
+  add_flag_rule(kSetFlagChain, FlagState::kClear, FlagState::kSet);
+  batch.add_rule(NFPROTO_BRIDGE, "forward",
+                 [](nl_msg* message) { put_verdict(message, NFT_JUMP, kSetFlagChain); });
+  batch.add_chain(NFPROTO_BRIDGE, kClearFlagChain, Hook{NF_BR_FORWARD, 2});
+  add_flag_rule(kClearFlagChain, FlagState::kSet, FlagState::kClear);
+}
+
+/// No attached port is in the default device group. One that is has the ifindex of a deleted port,
+/// and the classifier would take its frames for that port's.
+void add_reused_ifindex_rules(Batch& batch) {
+  for (const auto& port :
+       {std::pair(kInputPort, NFT_META_IIFGROUP), std::pair(kOutputPort, NFT_META_OIFGROUP)}) {
+    batch.add_rule(NFPROTO_BRIDGE, "forward", [&](nl_msg* message) {
+      put_group_match(message, port.second, kDefaultDeviceGroup);
+      put_set_expression(message, {port.first, kIsIn, kAttachedPorts});
+      put_verdict(message, NF_DROP);
+    });
+  }
 }
 
 void add_forward_rules(Batch& batch, bool can_match_bridge) {
@@ -155,6 +182,7 @@ void add_forward_rules(Batch& batch, bool can_match_bridge) {
   };
   const SetExpression is_from_attached = {kInputPort, kIsIn, kAttachedPorts};
   const SetExpression is_to_attached = {kOutputPort, kIsIn, kAttachedPorts};
+  add_reused_ifindex_rules(batch);
   add_rule({is_to_attached, is_from_attached}, NF_ACCEPT);
   // The classifier of the attached port gives this frame to no guest.
   add_rule({is_to_attached, {kInputPort, kAddTo, kNewPorts}}, NF_ACCEPT);
@@ -187,8 +215,8 @@ void add_forward_rules(Batch& batch, bool can_match_bridge) {
 /// A bridge gives a frame to the host after it has flooded it. An attached port's copy has then put
 /// the sender into kNewPorts.
 void add_input_chain(Batch& batch) {
-  batch.add_chain(NFPROTO_BRIDGE, kUnmirroredChain, Hook{NF_BR_LOCAL_IN, 0});
-  add_set_rule(batch, kUnmirroredChain,
+  batch.add_chain(NFPROTO_BRIDGE, kInputChain, Hook{NF_BR_LOCAL_IN, 0});
+  add_set_rule(batch, kInputChain,
                {{kDestinationMac, kIsIn, kFloodMacs},
                 {kInputPort, kIsNotIn, kAttachedPorts},
                 {kInputPort, kIsNotIn, kNewPorts},

@@ -13,6 +13,11 @@
 
 namespace overlay::io {
 
+/// A new device can reuse the ifindex of a deleted one, but starts in the default device group. So
+/// a port that gets the classifier joins kAttachedDeviceGroup, unless it is in a third one.
+inline constexpr uint32_t kDefaultDeviceGroup = 0;
+inline constexpr uint32_t kAttachedDeviceGroup = 0x4f56;
+
 /// Also writes the table of fragment_masks.h. Its functions throw std::runtime_error.
 class BridgePortFilter {
  public:

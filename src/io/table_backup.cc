@@ -5,6 +5,7 @@
 #include <netlink/msg.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "io/adopted_host_tables.h"
 
@@ -19,6 +20,7 @@ namespace {
 using namespace nftables;
 using Object = TableBackup::Object;
 
+constexpr std::string_view kMirrorPrefix = "overlayd-mirror";
 constexpr const char* kMarkerName = "overlayd-flush-marker";
 
 /// Returns the objects of `table_name` that the dump `command` lists, with the attributes `types`.
@@ -118,9 +120,15 @@ bool has_rules(const std::vector<Object>& objects, uint8_t family) {
   });
 }
 
+/// `name_type` is that of the attribute with the chain's name.
+bool names_unmirrored_chain(const Object& object, int name_type) {
+  const std::string_view name = object.attributes.at(name_type).c_str();
+  return std::ranges::find(kUnmirroredChains, name) != kUnmirroredChains.end();
+}
+
 /// Makes a chain run directly after its original.
 Object make_mirror_object(Object object) {
-  if (is_chain(object, kUnmirroredChain)) {
+  if (object.command == NFT_MSG_NEWCHAIN && names_unmirrored_chain(object, NFTA_CHAIN_NAME)) {
     object.attributes.erase(NFTA_CHAIN_HOOK);
   } else if (object.command == NFT_MSG_NEWCHAIN && object.attributes.contains(NFTA_CHAIN_HOOK)) {
     std::string& hook = object.attributes.at(NFTA_CHAIN_HOOK);
@@ -154,9 +162,43 @@ void add_marker_command(Batch& batch, int command) {
   batch.add_command(NFPROTO_BRIDGE, command, 0, kMarkerName);
 }
 
+bool has_mirror() {
+  bool is_found = false;
+  const auto read_table = [&](nlmsghdr* header) {
+    const nlattr* name = ::nlmsg_find_attr(header, sizeof(nfgenmsg), NFTA_TABLE_NAME);
+    is_found |= name != nullptr &&
+                std::string_view(::nla_get_string(name)).starts_with(kMirrorPrefix) &&
+                ::nlmsg_find_attr(header, sizeof(nfgenmsg), NFTA_TABLE_OWNER) != nullptr;
+  };
+  constexpr std::string_view kOperation = "list the nftables tables";
+  const NetlinkSocket socket = open_rule_socket();
+  const Message request = make_command(NFT_MSG_GETTABLE, NLM_F_DUMP, NFPROTO_BRIDGE);
+  check_netlink_result(::nl_send_auto(socket.get(), request.get()), kOperation);
+  const int result = receive_messages(socket.get(), read_table);
+  if (result == -NLE_DUMP_INTR) {
+    return true;
+  }
+  check_netlink_result(result, kOperation);
+  return is_found;
+}
+
 }  // namespace
 
-TableBackup::TableBackup() : monitor_(open_netlink_socket(NETLINK_NETFILTER)) {
+bool wait_for_mirror_removal(std::chrono::milliseconds timeout) {
+  constexpr std::chrono::milliseconds kPollInterval{5};
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (has_mirror()) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
+}
+
+TableBackup::TableBackup()
+    : monitor_(open_netlink_socket(NETLINK_NETFILTER)),
+      mirror_name_(make_owned_table_name(kMirrorPrefix, socket_.get())) {
   // It fails without CAP_NET_ADMIN, and then update_backup() reports that.
   ::nl_socket_add_membership(monitor_.get(), NFNLGRP_NFTABLES);
 }
@@ -212,7 +254,9 @@ void TableBackup::save_tables(std::vector<Object> objects, bool has_marker, uint
   if (objects != objects_) {
     reset_tables(batch, NFT_TABLE_F_OWNER);
     for (const Object& object : objects) {
-      add_object(batch, make_mirror_object(object));
+      if (object.command != NFT_MSG_NEWRULE || !names_unmirrored_chain(object, NFTA_RULE_CHAIN)) {
+        add_object(batch, make_mirror_object(object));
+      }
     }
   }
   if (!has_marker) {

@@ -5,6 +5,7 @@
 // of the tables by their writer.
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <set>
 #include <string>
@@ -49,9 +50,12 @@ class TableBackup {
   NetlinkSocket monitor_;
   /// The owner of the mirrors.
   NetlinkSocket socket_ = nftables::open_rule_socket();
-  std::string mirror_name_ = nftables::make_owned_table_name("overlayd-mirror", socket_.get());
+  std::string mirror_name_;
   /// Empty without a backup.
   std::vector<Object> objects_;
 };
+
+/// Returns false if a process still has a mirror after `timeout`. Throws std::runtime_error.
+bool wait_for_mirror_removal(std::chrono::milliseconds timeout);
 
 }  // namespace overlay::io

@@ -135,7 +135,6 @@ def test_empty_ip6tables_legacy_table_keeps_the_bypass(fleet):
     assert poll_until(lambda: is_on_bypass(hosts[0]), 5), hosts[0].get_status()["ports"]
 
 
-@mark_open_bug("the bridge filter admits a port by its ifindex, which a new device can reuse")
 def test_new_port_with_a_reused_ifindex_is_blocked_while_overlayd_is_down(fleet):
     [host] = fleet.create_hosts(1)
     sender, receiver, deleted = (LinuxGuest(host) for _ in range(3))
@@ -158,3 +157,13 @@ def test_new_port_with_a_reused_ifindex_is_blocked_while_overlayd_is_down(fleet)
         wait_until(lambda: stream.received_count >= 100, "100 broadcasts have arrived")
         stream.finish_stream()
         assert not select.select([sniffer], [], [], 0)[0], "vnet9 has received a broadcast"
+    successor.run_shell(f"ip link set eth0 address {deleted.mac}; "
+                        f"ip address add {deleted.ipv4}/24 dev eth0; "
+                        f"ip neighbor add {receiver.ipv4} lladdr {receiver.mac} dev eth0; "
+                        f"ping -c 3 -i 0.01 -W 0.1 {receiver.ipv4} || true")
+    assert "IcmpInEchos" not in receiver.run_shell("nstat --ignore --noupdate")
+
+    host.start_daemon()
+    sender.wait_for_ping(receiver.ipv4)
+    host.hand_back()
+    assert "group 20310" not in host.run_shell("ip link show")

@@ -9,4 +9,4 @@ set(pytest_command env PYTHONPATH=${PROJECT_SOURCE_DIR}/tests
 add_lab_tests(platforms test_debian_kernel.py test_incus_on_debian test_other_vlans_on_debian
   test_refusals_on_debian test_single_device_with_frr_on_debian
   test_single_device_isolation_on_debian test_single_device_move_on_debian
-  test_single_device_refusals_on_debian)
+  test_single_device_filters_on_debian test_single_device_refusals_on_debian)

@@ -107,6 +107,43 @@ def test_vlans_stay_apart_and_lose_nothing(fleet):
     assert not any(host["error"] for host in fleet.get_status()["hosts"])
 
 
+def test_late_qdisc_and_filter_apply(fleet):
+    h1, _ = hosts = create_hosts(fleet, 2, (100, 101))
+    client, server = map(LinuxGuest, hosts)
+    sender, receiver = (create_guest(host, 101) for host in hosts)
+    for host in hosts:
+        host.take_over()
+    for guest in (client, server, sender, receiver):
+        wait_for_vm(fleet, guest.mac)
+    client.wait_for_ping(server.ipv4)
+    connection = TcpStream(client, server)
+    h1.run_shell("""tc qdisc add dev vxlan0 root pfifo limit 1000
+        tc qdisc add dev vxlan0 clsact
+        ip link add discard up type ifb; tc qdisc add dev discard root pfifo limit 0
+        tc filter add dev vxlan0 egress protocol ip u32 match ip protocol 1 0xff \\
+            action mirred egress redirect dev discard""")
+    wait_until(lambda: not client.can_ping(server.ipv4, 2), "the filter drops ICMP")
+
+    def count_queued_packets():
+        return json.loads(h1.run_shell("tc -s -j qdisc show dev vxlan0 root"))[0]["packets"]
+
+    start_count = count_queued_packets()
+    streams = [DatagramStream(client, server, 50), FrameStream(sender, receiver, 50),
+               FrameStream(client, server, 50, destination_mac=BROADCAST_MAC)]
+    for stream in [*streams, connection]:
+        stream.wait_for_progress()
+    for stream in streams:
+        report = stream.finish_stream()
+        assert report.is_clean, report
+    assert count_queued_packets() - start_count >= sum(stream.sent_count for stream in streams)
+
+    h1.run_shell("tc qdisc delete dev vxlan0 root; tc filter delete dev vxlan0 egress")
+    client.wait_for_ping(server.ipv4)
+    wait_until(lambda: "127.0.0.1" not in h1.run_shell("bridge fdb show dev vxlan0"),
+               "the detour's entries are removed")
+    assert connection.finish_stream().is_clean
+
+
 def test_move_changes_no_entry_of_another_vlan(fleet):
     h1, h2 = hosts = create_hosts(fleet, 2, (100, 101))
     for host in hosts:

@@ -52,6 +52,10 @@ def test_single_device_isolation_on_debian():
     run_tests("single_device_cases.py::test_vlans_stay_apart_and_lose_nothing")
 
 
+def test_single_device_filters_on_debian():
+    run_tests("single_device_cases.py::test_late_qdisc_and_filter_apply")
+
+
 def test_single_device_move_on_debian():
     run_tests("single_device_cases.py::test_move_changes_no_entry_of_another_vlan")
 

@@ -2,9 +2,11 @@
 // overlayd. No tc hook lies behind those. But the device loops a frame back to its own ingress,
 // without encapsulating it, if the forwarding entry of the destination leads to a local address.
 // So the frame crosses the device with kDetourMac, and its hash is the key to the real destination.
+// An `external` device does encapsulate it, and gets it back through the loopback device.
 #pragma once
 
 #include "bridge/classifier/frames.h"
+#include "bridge/fast_path/receive_packet.h"
 #include "bridge/fast_path/transmit.h"
 
 namespace overlay::bridge::bpf {
@@ -64,15 +66,16 @@ inline int begin_detour(__sk_buff* skb, const SteeringDevice& origin, const Addr
     }
     call_helper<BPF_FUNC_set_hash>(skb, key.slot);
     store_address(skb, 0, is_group_address(addresses.destination) ? kGroupDetourMac : kDetourMac);
+    unshare_packet(skb);
     return kContinue;
   }
   return kDrop;
 }
 
 /// At its ingress.
-inline int finish_detour(__sk_buff* skb, State& state, const SteeringDevice& tunnel) {
+inline int finish_detour(__sk_buff* skb, State& state, uint32_t vni) {
   const MacAddress source_mac = load_addresses(skb).source;
-  const DetouredFrame* entry = find_value(detoured_map, {source_mac, tunnel.vni, skb->hash});
+  const DetouredFrame* entry = find_value(detoured_map, {source_mac, vni, skb->hash});
   Slot* source = entry != nullptr ? find_value(slot_map, entry->slot_index) : nullptr;
   // The slot may have gone to another port since.
   if (source == nullptr || source->tunnel_ifindex != skb->ifindex ||
@@ -80,7 +83,7 @@ inline int finish_detour(__sk_buff* skb, State& state, const SteeringDevice& tun
     return count_drop(state, kNoPort);
   }
   skb->tc_index = 0;
-  return pass_to_daemon(skb, state, tunnel.vni, *source, {entry->destination, source_mac},
+  return pass_to_daemon(skb, state, vni, *source, {entry->destination, source_mac},
                         entry->annotation);
 }
 

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "bridge/port_vlans.h"
 #include "bridge/tunnel_settings.h"
 #include "common/address.h"
 #include "io/firewall/evaluation.h"
@@ -250,9 +249,7 @@ Selection<ReceiveMode> select_receive_mode(const HostFilters& filters, const Tun
 }
 
 bool needs_detour(const HostFilters& filters, const Link& tunnel) {
-  // The detour's entries and its way back know no VLAN.
-  return !is_shared_tunnel(tunnel) &&
-         (filters.devices.egress_ifindexes.contains(tunnel.ifindex) || has_root_qdisc(tunnel));
+  return filters.devices.egress_ifindexes.contains(tunnel.ifindex) || has_root_qdisc(tunnel);
 }
 
 Selection<FastPathMode> select_port_mode(const HostFilters& filters, const Link& bridge,

@@ -1,12 +1,12 @@
 // The outer headers of a received tunnel packet, and the changes that the classifier makes to them.
 #pragma once
 
+#include "bridge/fast_path/eligibility_maps.h"
 #include "bridge/fast_path/receive_maps.h"
 
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
 
-inline constexpr uint16_t kGeneveUdpPort = kFormatHistory[1].udp_port;
 inline constexpr uint32_t kVxlanFirstWord = 0x08000000;
 /// Without the option length.
 inline constexpr uint32_t kGeneveFirstWord = 0x00006558;

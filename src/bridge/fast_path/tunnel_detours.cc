@@ -4,7 +4,23 @@
 
 #include <atomic>
 
+#include "bridge/port_vlans.h"
+
 namespace overlay::bridge {
+namespace {
+
+void add_detour_entries(Netlink& netlink, const Link& tunnel) {
+  for (const uint32_t vni : list_tunnel_vnis(tunnel)) {
+    for (const wire::MacAddress mac : {kDetourMac, kGroupDetourMac}) {
+      netlink.add_fdb_entry({.ifindex = tunnel.ifindex,
+                             .mac = mac,
+                             .remote_address = INADDR_LOOPBACK,
+                             .source_vni = is_shared_tunnel(tunnel) ? vni : 0});
+    }
+  }
+}
+
+}  // namespace
 
 void remove_detour_entries(Netlink& netlink, int tunnel_ifindex) {
   // A device that learns also has one for each guest whose frames have taken the detour.
@@ -27,9 +43,7 @@ void update_tunnel_detours(const Steering& steering, Netlink& netlink, const Lin
   for (const auto& [ifindex, device] : devices) {
     const Link* link = device.role == kRoleTunnel ? links.find_link(ifindex) : nullptr;
     if (link != nullptr && needs_detour(filters, *link)) {
-      for (const wire::MacAddress mac : {kDetourMac, kGroupDetourMac}) {
-        netlink.add_fdb_entry({ifindex, mac, INADDR_LOOPBACK});
-      }
+      add_detour_entries(netlink, *link);
       tunnels.insert(ifindex);
     }
   }
