@@ -11,7 +11,7 @@ import shutil
 import signal
 
 from edits import Editor
-from fleet import CONTROL_ADDRESSES, get_runtime_directory, read_timeslice_counts
+from fleet import CONTROL_ADDRESSES, get_runtime_directory, is_stopped, read_timeslice_counts
 from plan import CONTROLLER_NAMES, ETCD_NAMES, PATH_DELAYS_US
 from rollout import Rollout
 from tap_device import OLD_PORT_LIFETIME_S
@@ -120,6 +120,8 @@ class Faults:
         """Returns once the kernel has run each thread again, which can be 8 ms after SIGCONT."""
         process = self._fleet.processes[name]
         process.send_signal(signal.SIGSTOP)
+        while not is_stopped(process.pid):
+            await asyncio.sleep(0.001)
         await asyncio.sleep(duration_s)
         timeslice_counts = read_timeslice_counts(process.pid)
         process.send_signal(signal.SIGCONT)

@@ -44,6 +44,11 @@ def read_timeslice_counts(pid):
     return timeslice_counts
 
 
+def is_stopped(pid):
+    """SIGSTOP has no effect while the thread that takes it waits in the kernel, as for a lock."""
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].startswith("T")
+
+
 def get_host_directory(host):
     return WORK_DIRECTORY / f"h{host}"
 

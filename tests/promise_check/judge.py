@@ -242,8 +242,7 @@ class Judge:
             if (signal_ns - sent_ns > SIGNAL_ALLOWANCE_NS
                     and signal_ns > self._get_due_time_ns(way, sent_ns, SIGNAL_ALLOWANCE_NS)):
                 self._report("P5 late signal", row, destination, detail)
-        elif not has_overlap(way.crashes, sent_ns, signal_ns):
-            # After a crash of the receiver, the sender cannot know what was delivered.
+        elif not way.may_lack_receipts(sent_ns, signal_ns):
             self._report("P5 signal for a delivered frame", row, destination, detail)
 
     def _check_stages(self):

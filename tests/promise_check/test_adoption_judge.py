@@ -59,6 +59,7 @@ TAKE_OVERS = [make_event("take_over", 1, 2, host=host, is_finished=True)
 REQUEST, REQUEST_ARRIVAL = send(0, time_s=3), receive(0, time_s=3.001)
 REPLY, REPLY_ARRIVAL = send(1, -1, SERVER, CLIENT), receive(1, SERVER, CLIENT)
 AT_HOST_STACK = (convert_to_ns(10.001), SERVER.host, KIND_HOST_STACK, CLIENT.index, 1, 0)
+SIGNAL = (convert_to_ns(10.1), CLIENT.index, KIND_TOO_BIG, CLIENT.index, 1, 1450)
 RULE_ADDED = make_event("rule", 4, 5, is_allowed=True)
 EDITED_PORT_FRAME = send(flow=EDITED_PORT_FLOW)
 SWITCHED = make_event("stage", 3, 4, stage="switched")
@@ -91,6 +92,12 @@ CASES = {
     "changed": ("P6 corrupted", [send()], [receive(checksum=0)], [hand_back(SERVER)]),
     "delayed by a hand-back": (DELAYED, [send()], [receive(time_s=10.5)], [
         change_owner("hand_back", SERVER, 9, 11)]),
+    "delayed by a hand-back after a partition": (None, [send()], [receive(time_s=10.5)], [
+        change_owner("hand_back", CLIENT, 7, 11), make_event("partition", 7, 8, pairs=FORWARD)]),
+    "delayed by a hand-back after another pair's partition": (
+        DELAYED, [send()], [receive(time_s=10.5)],
+        [change_owner("hand_back", CLIENT, 7, 11),
+         make_event("partition", 7, 8, pairs=[[CLIENT.host, SPARE_HOST]])]),
     "leaked by an unmanaged host": ("P2 misdelivered", [send()], [
         receive(), receive(receiver=OTHER_TENANT)], [hand_back(OTHER_TENANT)]),
     "flooded to a vhost-user port": ("P2 misdelivered", [send()], [
@@ -107,6 +114,11 @@ CASES = {
     "oversize from an unmanaged host": (None, [send(ip_size=1551)], [], [hand_back(CLIENT)]),
     "false signal": ("P5 false signal", [send(ip_size=1550)], [
         (convert_to_ns(10.001), CLIENT.index, KIND_TOO_BIG, CLIENT.index, 1, 1549)], []),
+    "signal for a delivered frame at a fall of the MTU": (None, [send(ip_size=1451)], [
+        receive(), SIGNAL], [make_event("mtu", 10.01, 14, pairs=FORWARD, mtu=1500)]),
+    "signal for a delivered frame long after that fall": (
+        "P5 signal for a delivered frame", [send(ip_size=1451)], [receive(), SIGNAL],
+        [make_event("mtu", 7.9, 14, pairs=FORWARD, mtu=1500)]),
     "closed port denied": (None, [send(flow=CLOSED_PORT_FLOW)], [], []),
     "closed port reached": (BYPASSED, [send(flow=CLOSED_PORT_FLOW)], [receive()], []),
     "closed port reached from an unmanaged host": (

@@ -116,12 +116,14 @@ class Way:
             list_unmanaged_stays(events, plan, residences)
             for residences in (self._sources, self._destinations))
         self.unmanaged_ends = self.unmanaged_sources + self.unmanaged_destinations
-        self._small_mtus, self.crashes, self._losses = [], [], []
+        self._has_classifier = destination.host in plan.kernel_hosts
+        self._small_mtus, self._crashes, self._losses = [], [], []
         self.connection_resets = [
             (event["start_ns"], event["end_ns"]) for event in events
             if event["type"] in ("reboot", "take_over")
             and event["host"] in self.list_hosts(event["start_ns"], event["end_ns"])[1]]
         outages, delays, path_faults, partitions, blockers = [], [], [], [], []
+        partitions_and_dead_paths = []
         for event in events:
             if is_idle_daemon_fault(events, plan, event):
                 continue
@@ -133,8 +135,10 @@ class Way:
                     delays.append((start_ns, event["end_ns"] + RECOVERY_NS))
                 if event["type"] in (*OUTAGE_TYPES, *PATH_FAULT_TYPES):
                     blockers.append(interval)
+                if event["type"] in ("partition", "dead_path"):
+                    partitions_and_dead_paths.append(interval)
                 if event["type"] in CRASH_TYPES:
-                    self.crashes.append(interval)
+                    self._crashes.append(interval)
                 if is_forward and event["type"] == "mtu":
                     self._small_mtus.append((start_ns, event["end_ns"] + MTU_RISE_NS, event["mtu"]))
                 if is_forward and event["type"] in PATH_FAULT_TYPES:
@@ -162,6 +166,12 @@ class Way:
                          for start_ns, end_ns in merge_intervals(outages, GUEST_RECOVERY_NS)
                          if end_ns - start_ns >= MIN_TIMEOUT_NS]
         self.connection_resets += [loss for loss in self._losses if loss[2] == "timeout"]
+        # A new owner waits 2 s for a peer that missed a probe, and then paces the held frames.
+        delays += [(max(start_ns, event["start_ns"]), event["end_ns"])
+                   for event in select_events(events, "take_over", "hand_back")
+                   if event["host"] in self.list_hosts(event["start_ns"], event["end_ns"])[0]
+                   for start_ns, end_ns in partitions_and_dead_paths
+                   if start_ns <= event["end_ns"] and event["start_ns"] <= end_ns]
         self.blockages = merge_intervals(
             delays + [(start_ns, end_ns + GUEST_RECOVERY_NS) for start_ns, end_ns in downtimes])
 
@@ -214,6 +224,12 @@ class Way:
         """Returns the source's and the destination's hosts in that time."""
         return [[host for first, last, host in residences if first <= end_ns and start_ns <= last]
                 for residences in (self._sources, self._destinations)]
+
+    def may_lack_receipts(self, sent_ns, signal_ns):
+        """Receipts name the frames that a falling MTU has spared. A classifier keeps none."""
+        return has_overlap(self._crashes, sent_ns, signal_ns) or (
+            self._has_classifier and any(sent_ns - DETECTION_NS <= start_ns <= signal_ns
+                                         for start_ns, *_ in self._small_mtus))
 
     def may_drop_oversize_frame(self, ip_size, sent_ns, due_ns):
         """A kernel gives no signal, and no probe measures the path to an unmanaged host."""
