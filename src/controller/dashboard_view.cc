@@ -213,11 +213,11 @@ Json DashboardView::make_matrix(const DashboardQuery& query) const {
     }
   }
   for (size_t row = 0; row < cells.size(); ++row) {
-    const bool has_absent_host =
-        std::any_of(hosts_.begin() + rows[row], hosts_.begin() + rows[row + 1],
-                    [](const Host& host) { return !host.state->is_connected(); });
+    const bool lacks_report = std::any_of(
+        hosts_.begin() + rows[row], hosts_.begin() + rows[row + 1],
+        [](const Host& host) { return !host.state->is_connected() || !host.state->is_managed(); });
     for (char& cell : cells[row]) {
-      cell = static_cast<char>('0' + (cell == kIdle && has_absent_host ? int{kUnknown} : cell));
+      cell = static_cast<char>('0' + (cell == kIdle && lacks_report ? int{kUnknown} : cell));
     }
   }
   return {{"block_size", block_size},

@@ -34,6 +34,7 @@ let endPause = () => {};
 const getElement = (id) => document.getElementById(id);
 const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 const formatCount = (count) => count.toLocaleString('en-US');
+const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? '' : 's'}`;
 const formatTime = (date) => `${date.toISOString().slice(0, 19).replace('T', ' ')} UTC`;
 const formatRange = (lowest, highest) => (lowest === highest ? lowest : `${lowest} to ${highest}`);
 const getStage = (index) => STAGES[data.stages[index]];
@@ -107,8 +108,8 @@ function drawSummary(status) {
         `target ${formatRange(status.lowest_target, status.highest_target)}` +
         (status.is_finalized ? ', finalized' : ''),
     `${formatCount(status.connected_host_count)} of ${formatCount(status.host_count)} hosts connected`,
-    `${formatCount(status.network_count)} networks`,
-    `${formatCount(status.vm_count)} VMs`,
+    formatQuantity(status.network_count, 'network'),
+    formatQuantity(status.vm_count, 'VM'),
     `revision ${status.revision}`,
   ].join(' · ');
   getElement('updated').textContent = `Last update ${formatTime(updateTime)}`;
