@@ -130,7 +130,7 @@ std::optional<TunnelPacket> parse_tunnel_packet(Bytes payload, bool is_geneve) {
   return packet;
 }
 
-/// Only release 0.4.0 sends segments. The message's layout is that of docs/protocol.md.
+/// Only release 0.4.0 sends segments. The message's layout is that of docs/wire-format.md.
 std::optional<records::Segment> parse_segment(Bytes control_frame) {
   constexpr uint8_t kSegmentType = 72;
   constexpr size_t kTypeOffset = 15;
