@@ -62,6 +62,11 @@ void Peer::send_request(const wire::ControlMessage& request) {
   }
   if (message.type == protocol::kPathFenceRequest ||
       message.type == protocol::kMappingFenceRequest) {
+    // Each request postpones the barrier's timeout, so those to a crashed peer would never end.
+    if (is_unmanaged_ &&
+        session_.get_answered_until() < unleased_barrier_.find_last_fence_request()) {
+      return;
+    }
     unleased_barrier_.on_fence_request(context_.now);
   }
   // A silent peer must not use up the checks of the others.

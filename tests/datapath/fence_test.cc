@@ -66,6 +66,36 @@ TEST_F(Fences, AnUnmanagedHostThatStaysSilentGetsUnleasedFrames) {
   expect_all_delivered();
 }
 
+TEST_F(Fences, AHandBackEndsIfThePeerHasCrashedBeforeItAnsweredAPathFenceRequest) {
+  send_stream(100ms, 1ms);
+  forward_link.filter = [](Datagram& datagram) {
+    return !datagram.is_message(protocol::kPathFenceRequest);
+  };
+  delay_current_path(1900ms);
+  send_stream(300ms, 1ms);
+  ASSERT_THAT(find_messages(protocol::kPathFenceRequest), Not(IsEmpty()));
+  forward_link.filter = &Datagram::is_tenant_frame;
+  set_receiver_unmanaged(true);
+  send_stream(4200ms, 10ms);
+  EXPECT_FALSE(fleet.get_engine(0).is_hand_back_pending());
+}
+
+TEST_F(Fences, AHandBackEndsIfThePeerHasCrashedBeforeItAnsweredAMappingFenceRequest) {
+  send_stream(10ms, 1ms);
+  fleet.advance(10ms);
+  restart_sender(/*keeps_record=*/false);
+  forward_link.filter = [](Datagram& datagram) {
+    return !datagram.is_message(protocol::kMappingFenceRequest);
+  };
+  send_stream(200ms, 10ms);
+  ASSERT_THAT(find_messages(protocol::kMappingFenceRequest), Not(IsEmpty()));
+  forward_link.filter = &Datagram::is_tenant_frame;
+  set_receiver_unmanaged(true);
+  send_stream(4200ms, 10ms);
+  EXPECT_FALSE(fleet.get_engine(0).is_hand_back_pending());
+  expect_all_delivered();
+}
+
 TEST_F(Fences, AnExpiredFenceDiscardsNoUnleasedFrame) {
   send_after_missed_hand_back([] {});
   EXPECT_EQ(fleet.get_counter(1, Counter::kDropFenced), 0);

@@ -31,6 +31,8 @@ class UnleasedBarrier {
   void forget_fences() { may_have_fences_ = false; }
   /// Call before the request is sent.
   void on_fence_request(Time now);
+  /// Of any worker or process. kDistantPast once no fence can exist.
+  Time find_last_fence_request() const { return decode_time(record_.find_entry(key_)); }
   void on_lease_reply(const paths::Status& status, Time request_time, Time now);
   /// True if, by the reply to a request sent at `request_time`, the peer has no fence and no fence
   /// request can still reach it.
@@ -69,8 +71,6 @@ class UnleasedBarrier {
   void restore(const state::ClosedGate& saved, Time now);
 
  private:
-  Time find_last_fence_request() const { return decode_time(record_.find_entry(key_)); }
-
   RuntimeRecord& record_;
   RecordKey key_;
   /// The first lease request since the gate closed, and the next one.
