@@ -169,14 +169,21 @@ class Adoption {
     options_.set_managed(false);
     std::optional<OwnerChangeResult> result;
     if (steering_ && is_owned_by_daemon) {
-      update_tunnel_entries();
-      give_traffic_to_kernel(*steering_, make_change_options());
+      remove_learned_tunnel_entries();
+      write_tunnel_entries();
+      // overlayd has followed the VMs that have moved meanwhile. Toward their old hosts, the
+      // kernel's frames would be overtaken by those that follow the agent's next update.
+      give_traffic_to_kernel(*steering_, make_change_options(), [this] {
+        refresh_view();
+        write_tunnel_entries();
+      });
       result = wait_for_owner_change(make_change_options());
     }
     if (state_directory) {
       bridge::remove_adoption_record(*state_directory);
     }
     remove_classifier();
+    refresh_view();
     if (was_adopted) {
       remove_unlisted_entries();
     }
@@ -303,9 +310,17 @@ class Adoption {
     Steering::remove_classifier(netlink_);
   }
 
-  /// The VXLAN devices' entries have not followed the VMs since overlayd became the owner. The new
-  /// ones are not sticky, because it may remain the owner.
-  void update_tunnel_entries() {
+  /// The host is unmanaged already, so the hand-back goes on without a controller.
+  void refresh_view() {
+    try {
+      view_ = options_.read_view();
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("the forwarding entries may miss the latest moves: {}", error.what());
+    }
+  }
+
+  /// The VXLAN devices' entries have not followed the VMs since overlayd became the owner.
+  void remove_learned_tunnel_entries() {
     for (const VxlanNetwork& network : read_usable_networks(netlink_, links_)) {
       for (const FdbEntry& entry : network.fdb_entries) {
         // On a device that does not learn, such an entry is a routing daemon's.
@@ -315,6 +330,10 @@ class Adoption {
         }
       }
     }
+  }
+
+  /// The new entries are not sticky, because overlayd may remain the owner.
+  void write_tunnel_entries() {
     std::vector<FdbChange> changes = plan_fdb_changes(view_, read_usable_networks(netlink_, links_))
                                          .list_changes(/*removes_foreign_entries=*/false);
     std::erase_if(changes, [&](const FdbChange& change) {
@@ -401,7 +420,7 @@ class Adoption {
             .is_forced = options_.is_forced};
   }
 
-  const HostView& view_;
+  HostView view_;
   const AdoptionOptions& options_;
   common::FileDescriptor lock_;
   Netlink netlink_;

@@ -30,6 +30,8 @@ struct AdoptionOptions {
   /// Throws if the controllers would refuse set_managed(true). Changes nothing.
   std::function<void()> check_manageable;
   ListEchoHosts list_echo_hosts;
+  /// Asks a controller for the current inventory.
+  std::function<HostView()> read_view;
   /// Records in the inventory whether the host is managed, and waits until that is in effect.
   std::function<void(bool is_managed)> set_managed;
   /// Makes this port the fleet's. Throws RefusalError if another host disagrees.

@@ -202,11 +202,13 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
 
 void run_adoption_command(const Arguments& arguments, decltype(take_over_host) command,
                           std::string_view owner_name) {
-  const HostView view =
-      build_host_view(ctl::OperatorClient(arguments.client)
-                          .get_host_inventory(arguments.host_name, list_device_vnis()),
-                      arguments.host_name);
   AdoptionOptions options = arguments.adoption;
+  options.read_view = [&] {
+    return build_host_view(ctl::OperatorClient(arguments.client)
+                               .get_host_inventory(arguments.host_name, list_device_vnis()),
+                           arguments.host_name);
+  };
+  const HostView view = options.read_view();
   for (const std::string& text : arguments.ignored_macs) {
     const auto mac = common::parse_mac(text);
     if (!mac) {

@@ -128,7 +128,8 @@ void give_traffic_to_daemon(AdminChannel& channel, const OwnerChangeOptions& opt
   start_change(channel, options, /*is_hand_back=*/false);
 }
 
-void give_traffic_to_kernel(Steering& steering, const OwnerChangeOptions& options) {
+void give_traffic_to_kernel(Steering& steering, const OwnerChangeOptions& options,
+                            const std::function<void()>& before_start) {
   std::optional<AdminChannel> channel = connect_if_running(options);
   if (!channel) {
     bridge::FastPath::stop_sending(steering);
@@ -136,6 +137,7 @@ void give_traffic_to_kernel(Steering& steering, const OwnerChangeOptions& option
     channel = connect_if_running(options);
   }
   if (!channel) {
+    before_start();
     steering.set_owner(bridge::kOwnerKernel);
     return;
   }
@@ -150,10 +152,12 @@ void give_traffic_to_kernel(Steering& steering, const OwnerChangeOptions& option
       throw;
     }
     spdlog::warn("frames may be reordered: {}", error.what());
+    before_start();
     steering.set_owner(bridge::kOwnerKernel);
     return;
   }
   measure_paths(*channel, options);
+  before_start();
   start_change(*channel, options, /*is_hand_back=*/true);
 }
 

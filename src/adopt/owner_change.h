@@ -40,7 +40,8 @@ void add_clsact_qdiscs(daemon::AdminChannel& channel, std::span<const int> ifind
 void give_traffic_to_daemon(daemon::AdminChannel& channel, const OwnerChangeOptions& options,
                             const std::function<void()>& before_start);
 /// Works without overlayd too.
-void give_traffic_to_kernel(Steering& steering, const OwnerChangeOptions& options);
+void give_traffic_to_kernel(Steering& steering, const OwnerChangeOptions& options,
+                            const std::function<void()>& before_start);
 
 /// Waits until no owner change delays a frame, and returns the result of the last one. That is
 /// empty if overlayd does not run.

@@ -1,5 +1,9 @@
 """Migrations without a call to Overlay."""
 
+import fcntl
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
 from harness import Layout, LinuxGuest, TapGuest, TcpStream, wait_until
 from scripted_cloud import (create_reporting_hosts, find_vm, remove_domain, run_hook, wait_for_vm,
                             write_domain)
@@ -87,3 +91,24 @@ def test_guest_without_libvirt_is_followed_once_its_old_port_is_gone(fleet):
         wait_for_vm(fleet, mover.mac, host=host.name)
         stream.wait_for_progress()
     assert stream.finish_stream().is_clean
+
+
+def test_hand_back_gives_the_kernel_a_move_that_it_has_overlapped(fleet):
+    sender_host, old_host, new_host = create_reporting_hosts(fleet, 3, adopted_count=3)
+    sender, mover = LinuxGuest(sender_host), LinuxGuest(old_host)
+    sender.wait_for_ping(mover.ipv4)
+    sender_host.agent.kill()
+    with ThreadPoolExecutor() as executor, open(f"/run/netns/{sender_host.name}") as host_lock:
+        # The command reads the inventory, and then waits for this lock.
+        fcntl.flock(host_lock, fcntl.LOCK_EX)
+        hand_back = executor.submit(sender_host.hand_back)
+        wait_until(lambda: "-> FLOCK" in Path("/proc/locks").read_text(), "hand-back waits")
+        migrate_domain(mover, new_host)
+        fleet.run_overlayctl("wait", "--moves")
+        fcntl.flock(host_lock, fcntl.LOCK_UN)
+        wait_until(lambda: sender_host.get_owner() == "kernel", "the kernel has the traffic")
+        entries_at_change = sender_host.run_shell("bridge fdb show")
+    hand_back.result()
+    expected_entry = f"{mover.mac} dev {sender_host.get_vxlan_name(100)} dst {new_host.address} "
+    assert expected_entry in entries_at_change
+    assert expected_entry in sender_host.run_shell("bridge fdb show")
