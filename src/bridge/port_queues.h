@@ -9,7 +9,8 @@ namespace overlay::bridge {
 /// Every function throws std::runtime_error.
 class PortQueues {
  public:
-  /// Creates the TAP device, which exists for as long as this object does.
+  /// Creates the TAP device, which exists for as long as this object does. Its deletion holds the
+  /// RTNL lock for an RCU grace period, so keep the object for the next port.
   PortQueues(Netlink& netlink, Steering& steering);
   /// A new port's first frames may be waiting for this thread.
   ~PortQueues() { device_.delete_in_background(); }

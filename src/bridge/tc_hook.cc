@@ -159,7 +159,11 @@ bool attach_program(int program, int ifindex, const ProgramSite& site, HookType 
 void detach_program(int ifindex, const ProgramSite& site) {
   const std::string operation = fmt::format("detach the classifier from device {}", ifindex);
   if (const FileDescriptor program = find_on_tcx(ifindex, site)) {
-    check_system_call(bpf_prog_detach2(program.get(), ifindex, get_tcx_type(site)), operation);
+    // The device can have been deleted since the query.
+    if (const int result = bpf_prog_detach2(program.get(), ifindex, get_tcx_type(site));
+        result != -ENODEV) {
+      check_system_call(result, operation);
+    }
   } else if (find_on_clsact(ifindex, site)) {
     // The qdisc stays, because removing it would drop packets.
     const bpf_tc_hook hook = make_clsact_hook(ifindex, site);

@@ -153,9 +153,6 @@ std::vector<std::string> MigrationQueueManager::follow_tables(bridge::Steering& 
                 [&](const auto& entry) { return index.find_link(entry.first) == nullptr; });
   end_arrivals(moving_ifindexes);
   restore_oldest_queue(steering, links);
-  if (raised_queues_.empty()) {
-    port_queues_.reset();
-  }
   check_shapers(/*is_poll=*/true);
   if (!is_timer_running && !guests_.empty()) {
     timer_.start(kExitCheckInterval);
@@ -244,8 +241,14 @@ bool MigrationQueueManager::set_queue_length(bridge::Steering& steering, int ifi
     port_queues_ = std::make_unique<bridge::PortQueues>(netlink_, steering);
   }
   const auto port = firewall_ports_.find(ifindex);
-  return port_queues_->set_queue_length(port != firewall_ports_.end() ? port->second : ifindex,
-                                        ifindex, length);
+  try {
+    return port_queues_->set_queue_length(port != firewall_ports_.end() ? port->second : ifindex,
+                                          ifindex, length);
+  } catch (const std::runtime_error&) {
+    // Its device may have been deleted.
+    port_queues_.reset();
+    throw;
+  }
 }
 
 MigrationQueueManager::Guest MigrationQueueManager::open_guest(const bridge::Link& link) {
