@@ -113,11 +113,13 @@ void Agent::push_event(Event event) {
 }
 
 void Agent::wait_for_events(Clock::time_point deadline, bool follows_devices) {
-  std::array<pollfd, 4> descriptors = {
-      {{event_descriptor_.get(), POLLIN, 0},
-       {link_monitor_.get_descriptor(), POLLIN, 0},
-       {fdb_monitor_.get_descriptor(), POLLIN, 0},
-       {port_watch_ ? port_watch_->get_descriptor() : -1, POLLIN, 0}}};
+  const std::array<int, 2> hypervisors =
+      port_watch_ ? port_watch_->get_descriptors() : std::array{-1, -1};
+  std::array<pollfd, 5> descriptors = {{{event_descriptor_.get(), POLLIN, 0},
+                                        {link_monitor_.get_descriptor(), POLLIN, 0},
+                                        {fdb_monitor_.get_descriptor(), POLLIN, 0},
+                                        {hypervisors[0], POLLIN, 0},
+                                        {hypervisors[1], POLLIN, 0}}};
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
   poll(descriptors.data(), follows_devices ? descriptors.size() : 1,
        static_cast<int>(std::clamp<int64_t>(timeout.count(), 0, INT_MAX)));

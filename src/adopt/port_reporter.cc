@@ -152,14 +152,16 @@ void PortReporter::add_port(const VmKey& key, const DiscoveredPort& found, const
   }
 }
 
-void PortReporter::mark_port(Netlink& netlink, const DiscoveredPort& found) {
+void PortReporter::mark_port(Netlink& netlink, std::span<const Link> links,
+                             const DiscoveredPort& found) {
   const Link& link = *found.link;
   const bool needs_address = found.is_assigned && bridge::get_port_address(found.mac) != link.mac;
   try {
     // With invalid tags, the VM keeps its entry and the port its mark.
     if (found.domain == nullptr || found.domain->tags) {
       write_port_mark(netlink, link, bridge::PortMark::kTagHash,
-                      bridge::hash_domain_tags(make_port(0, found)));
+                      bridge::make_tag_mark(bridge::hash_domain_tags(make_port(0, found)),
+                                            bridge::get_carrier_id(links, link)));
     }
     write_port_mark(netlink, link, bridge::PortMark::kGuestAddress, needs_address ? found.mac : 0);
   } catch (const std::runtime_error& error) {
@@ -174,11 +176,13 @@ PortReporter::Ports PortReporter::read_ports(const daemon::TableSet& tables,
   // finished migration could appear to be running again.
   HostEvidence evidence = {.domains = read_domain_interfaces(directories_.libvirt),
                            .confirmed_macs = confirmed_macs_};
+  const IncusMigrations::Snapshot incus_migrations = incus_.get_snapshot();
   Netlink netlink;
   const std::vector<Link> links = netlink.list_links();
   evidence.links = links;
   proxmox_.add_interfaces(links, evidence.domains);
   add_incus_interfaces(directories_.incus, evidence.domains);
+  incus_migrations.update_interfaces(evidence.domains);
   LocalVms known_vms = list_local_vms(tables, host_address);
   wire::set_vxlan_port(select_port_of_vms(host, known_vms, links));
   std::vector<VxlanNetwork> networks = read_usable_networks(netlink, links);
@@ -200,7 +204,7 @@ PortReporter::Ports PortReporter::read_ports(const daemon::TableSet& tables,
       return !link.has_carrier || bridge::is_ethernet_tunnel(link);
     });
     for (const DiscoveredPort& found : discover_ports(network, known_vms[network.vni], evidence)) {
-      mark_port(netlink, found);
+      mark_port(netlink, links, found);
       if (found.mac != 0) {
         const VmKey key(network.vni, found.mac);
         const bool is_known = known_vms[network.vni].contains(found.mac);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "adopt/hypervisor_directories.h"
+#include "adopt/incus_migrations.h"
 #include "adopt/port_discovery.h"
 #include "adopt/proxmox_guests.h"
 #include "bridge/steering.h"
@@ -12,8 +13,9 @@ namespace overlay::adopt {
 
 class PortReporter {
  public:
-  PortReporter(HypervisorDirectories directories, ProxmoxGuests& proxmox)
-      : directories_(std::move(directories)), proxmox_(proxmox) {}
+  PortReporter(HypervisorDirectories directories, ProxmoxGuests& proxmox,
+               const IncusMigrations& incus)
+      : directories_(std::move(directories)), proxmox_(proxmox), incus_(incus) {}
 
   /// Reads the host's ports, and returns those that the inventory does not reflect.
   schema::PortReport make_report(const daemon::TableSet& tables, const schema::Host& host);
@@ -40,7 +42,7 @@ class PortReporter {
 
   void read_classifier(HostEvidence& evidence);
   /// See bridge/port_marks.h.
-  void mark_port(Netlink& netlink, const DiscoveredPort& found);
+  void mark_port(Netlink& netlink, std::span<const Link> links, const DiscoveredPort& found);
   Ports read_ports(const daemon::TableSet& tables, const schema::Host& host);
   /// `vm` is null unless the tables have it on this host.
   void add_port(const VmKey& key, const DiscoveredPort& found, const schema::Vm* vm,
@@ -48,6 +50,7 @@ class PortReporter {
 
   const HypervisorDirectories directories_;
   ProxmoxGuests& proxmox_;
+  const IncusMigrations& incus_;
   /// See HostEvidence.
   std::map<int, uint64_t> confirmed_macs_;
   std::set<int> silent_ifindexes_;

@@ -55,6 +55,7 @@ void PortWatch::on_tables(const schema::TableUpdate& update) {
 
 std::optional<schema::PortReport> PortWatch::update_report(const daemon::TableSet& tables) {
   is_scan_due_ |= proxmox_.consume_changes();
+  is_scan_due_ |= incus_.consume_changes();
   is_scan_due_ |= domain_monitor_.consume_changes() || reporter_.has_dropped_frame();
   if (!is_enabled()) {
     if (tables.is_loaded()) {

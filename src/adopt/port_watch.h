@@ -2,6 +2,7 @@
 // libvirt hook.
 #pragma once
 
+#include <array>
 #include <chrono>
 
 #include "adopt/agent_record.h"
@@ -20,8 +21,10 @@ class PortWatch {
 
   PortWatch(std::string host_name, PortWatchOptions options);
 
-  /// Readable after a change of a libvirt domain.
-  int get_descriptor() const { return domain_monitor_.get_descriptor(); }
+  /// Readable after a change of a libvirt domain, or of an Incus migration.
+  std::array<int, 2> get_descriptors() const {
+    return {domain_monitor_.get_descriptor(), incus_.get_descriptor()};
+  }
   /// The latest time for the next call of update_report().
   Clock::time_point get_deadline() const;
   bool is_enabled() const { return host_.reports_ports(); }
@@ -45,7 +48,8 @@ class PortWatch {
   const PortWatchOptions options_;
   DomainMonitor domain_monitor_{options_.hypervisors.libvirt};
   ProxmoxGuests proxmox_{options_.hypervisors.proxmox};
-  PortReporter reporter_{options_.hypervisors, proxmox_};
+  IncusMigrations incus_{options_.hypervisors.incus};
+  PortReporter reporter_{options_.hypervisors, proxmox_, incus_};
   /// Empty until the first tables.
   schema::Host host_;
   bool is_scan_due_ = false;

@@ -22,7 +22,7 @@ bool has_same_state(const Link& left, const Link& right) {
   const auto get_state = [](const Link& link) {
     return std::tie(link.name, link.kind, link.master_ifindex, link.parent_ifindex, link.mac,
                     link.mtu, link.queue_length, link.is_up, link.has_carrier,
-                    link.alternative_names, link.alias, link.root_qdisc);
+                    link.carrier_change_count, link.alternative_names, link.alias, link.root_qdisc);
   };
   return get_state(left) == get_state(right);
 }

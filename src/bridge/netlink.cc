@@ -108,24 +108,26 @@ int append_link(nl_msg* message, void* links) {
   const std::string& mac = attributes[IFLA_ADDRESS];
   rtnl_link_stats64 statistics{};
   attributes[IFLA_STATS64].copy(reinterpret_cast<char*>(&statistics), sizeof statistics);
-  Link link{.ifindex = info->ifi_index,
-            .name = get_text(attributes[IFLA_IFNAME]),
-            .kind = get_text(kind[IFLA_INFO_KIND]),
-            .master_ifindex = static_cast<int>(attributes.get_integer(IFLA_MASTER)),
-            .parent_ifindex = attributes.contains(IFLA_LINK_NETNSID)
-                                  ? 0
-                                  : static_cast<int>(attributes.get_integer(IFLA_LINK)),
-            .mac = mac.size() == ETH_ALEN ? load_big_endian(mac.data(), ETH_ALEN) : 0,
-            .mtu = static_cast<uint32_t>(attributes.get_integer(IFLA_MTU)),
-            .max_mtu = static_cast<uint32_t>(attributes.get_integer(IFLA_MAX_MTU)),
-            .queue_length = static_cast<uint32_t>(attributes.get_integer(IFLA_TXQLEN)),
-            .transmit_drop_count = statistics.tx_dropped,
-            .is_up = (info->ifi_flags & IFF_UP) != 0,
-            .has_carrier = (info->ifi_flags & IFF_LOWER_UP) != 0,
-            .alias = get_text(attributes[IFLA_IFALIAS]),
-            .root_qdisc = get_text(attributes[IFLA_QDISC]),
-            .settings = parse_attributes(kind[IFLA_INFO_DATA]),
-            .port_settings = parse_attributes(kind[IFLA_INFO_SLAVE_DATA])};
+  Link link{
+      .ifindex = info->ifi_index,
+      .name = get_text(attributes[IFLA_IFNAME]),
+      .kind = get_text(kind[IFLA_INFO_KIND]),
+      .master_ifindex = static_cast<int>(attributes.get_integer(IFLA_MASTER)),
+      .parent_ifindex = attributes.contains(IFLA_LINK_NETNSID)
+                            ? 0
+                            : static_cast<int>(attributes.get_integer(IFLA_LINK)),
+      .mac = mac.size() == ETH_ALEN ? load_big_endian(mac.data(), ETH_ALEN) : 0,
+      .mtu = static_cast<uint32_t>(attributes.get_integer(IFLA_MTU)),
+      .max_mtu = static_cast<uint32_t>(attributes.get_integer(IFLA_MAX_MTU)),
+      .queue_length = static_cast<uint32_t>(attributes.get_integer(IFLA_TXQLEN)),
+      .transmit_drop_count = statistics.tx_dropped,
+      .carrier_change_count = static_cast<uint32_t>(attributes.get_integer(IFLA_CARRIER_CHANGES)),
+      .is_up = (info->ifi_flags & IFF_UP) != 0,
+      .has_carrier = (info->ifi_flags & IFF_LOWER_UP) != 0,
+      .alias = get_text(attributes[IFLA_IFALIAS]),
+      .root_qdisc = get_text(attributes[IFLA_QDISC]),
+      .settings = parse_attributes(kind[IFLA_INFO_DATA]),
+      .port_settings = parse_attributes(kind[IFLA_INFO_SLAVE_DATA])};
   for (const auto& [type, name] : split_attributes(attributes[IFLA_PROP_LIST])) {
     link.alternative_names.push_back(get_text(name));
   }

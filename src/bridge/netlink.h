@@ -51,6 +51,7 @@ struct Link {
   uint32_t max_mtu = 0;
   uint32_t queue_length = 0;
   uint64_t transmit_drop_count = 0;
+  uint32_t carrier_change_count = 0;
   bool is_up = false;
   bool has_carrier = false;
   /// IPv4 addresses of global scope.

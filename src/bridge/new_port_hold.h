@@ -6,16 +6,20 @@
 #include <deque>
 
 #include "bridge/hold_device.h"
+#include "bridge/link_index.h"
 
 namespace overlay::bridge {
 
 /// Every function throws std::runtime_error.
 class NewPortHold {
  public:
+  using Clock = std::chrono::steady_clock;
+
   struct Frame {
     /// The network on whose bridge the guest has sent it.
     uint32_t vni;
     std::vector<uint8_t> bytes;
+    Clock::time_point read_time = Clock::now();
   };
 
   /// What passes to the next process in a handover. The device's queue has the later frames.
@@ -32,26 +36,21 @@ class NewPortHold {
   State export_state() const;
 
   /// Call before slots are assigned to ports.
-  void prepare_slots();
+  void prepare_slots(const LinkIndex& links);
   /// Restores the programs of its device. prepare_slots() does that only for a new device.
   void attach_device();
   int get_ifindex() const { return device_.get_ifindex(); }
   bool has_frames(int ifindex);
-  /// Call after the ports are bound. Drops the frames of a port that has stayed unidentified for a
-  /// second after its first one, and holds no further frame of it.
-  void release_frames();
+  /// Call after the ports are bound. A port whose VM has a placeholder address counts as
+  /// unidentified. Drops the frames that have waited too long, and stops holding those of a port
+  /// that would keep the device's queue from the other ports.
+  void release_frames(const LinkIndex& links);
 
  private:
-  using Clock = std::chrono::steady_clock;
-
-  struct Backlog {
-    Clock::time_point start_time = Clock::now();
-    std::deque<Frame> frames;
-  };
-
   void read_frames();
   void release_port(uint32_t slot_index, int ifindex);
   void drop_backlog(int ifindex);
+  void drop_expired_frames();
   void count_drops(size_t frame_count);
 
   Steering& steering_;
@@ -59,7 +58,7 @@ class NewPortHold {
   HoldDevice device_;
   std::vector<uint8_t> buffer_;
   /// By the port's ifindex.
-  std::map<int, Backlog> backlogs_;
+  std::map<int, std::deque<Frame>> backlogs_;
   size_t stored_byte_count_ = 0;
 };
 

@@ -45,6 +45,13 @@ void purge_tap_queues(Netlink& netlink, const Link& link) {
   }
 }
 
+uint32_t get_checked_carrier_id(const std::map<int, SteeringDevice>& devices, int ifindex) {
+  const auto device = devices.find(ifindex);
+  return device != devices.end() && device->second.role == kRoleGuest
+             ? device->second.tunnel_ifindex
+             : 0;
+}
+
 /// The VM's primary address, and the further ones that no other VM lists.
 std::vector<uint64_t> list_exclusive_macs(const AdoptedNetwork& network, uint64_t mac) {
   std::vector<uint64_t> macs = {mac};
@@ -464,13 +471,20 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
       clear_identity(steering_.get_slots()[slot_index]);
     }
     const uint64_t tag_hash = mac != 0 ? network.vms_by_mac.at(mac).tag_hash : 0;
-    if (tag_hash != 0 && mac != port.current_mac &&
-        read_port_mark(*port.link, PortMark::kTagHash) != tag_hash) {
+    const uint32_t carrier_id = get_carrier_id(links, *port.link);
+    const uint32_t checked_carrier_id = get_checked_carrier_id(devices_, port.link->ifindex);
+    const bool is_same_guest =
+        mac == port.current_mac && (checked_carrier_id == 0 || checked_carrier_id == carrier_id);
+    if (tag_hash != 0 && !is_same_guest &&
+        read_port_mark(*port.link, PortMark::kTagHash) != make_tag_mark(tag_hash, carrier_id)) {
       mac = 0;
-      state_->problems.push_back(
-          fmt::format("port {} of bridge {} is blocked: the agent has not found the tags of its "
-                      "VM's entry in its libvirt domain",
-                      port.link->name, vxlan_network.bridge.name));
+      clear_identity(steering_.get_slots()[slot_index]);
+      if (port.link->has_carrier) {
+        state_->problems.push_back(
+            fmt::format("port {} of bridge {} is blocked: the agent has not found the tags of its "
+                        "VM's entry in its libvirt domain",
+                        port.link->name, vxlan_network.bridge.name));
+      }
     } else if (mac != 0) {
       slot_by_mac[mac] = slot_index;
     } else if (port.link->has_carrier && vni == 0) {
@@ -480,6 +494,11 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
       state_->problems.push_back(fmt::format(
           "port {} of bridge {} is blocked: {}", port.link->name, vxlan_network.bridge.name,
           explain_missing_identity(port, interfaces, mac_by_ifindex, vni)));
+    }
+    if (carrier_id != checked_carrier_id) {
+      attach_device(
+          *port.link,
+          {.role = kRoleGuest, .slot = slot_index, .vni = vni, .tunnel_ifindex = carrier_id});
     }
   }
   write_addresses(vni, network, slot_by_mac);
@@ -540,7 +559,10 @@ uint32_t PortBinder::assign_slot(const Link& port, uint32_t vni) {
     }
   }
   // A device without the programs may be a new one with the ifindex of a deleted port.
-  if (attach_device(port, {.role = kRoleGuest, .slot = slot_index, .vni = vni})) {
+  if (attach_device(port, {.role = kRoleGuest,
+                           .slot = slot_index,
+                           .vni = vni,
+                           .tunnel_ifindex = get_checked_carrier_id(devices_, port.ifindex)})) {
     new_ifindexes_.insert(port.ifindex);
     if (slots[slot_index].mac != 0) {
       store_shared(slots[slot_index].is_confirmed, 0);

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <charconv>
-#include <span>
 
+#include "bridge/vxlan_network.h"
 #include "schema/host_api.pb.h"
 
 namespace overlay::bridge {
@@ -49,6 +49,22 @@ void write_port_mark(Netlink& netlink, const Link& port, PortMark mark, uint64_t
       netlink.remove_alternative_name(port.ifindex, name);
     }
   }
+}
+
+uint32_t get_carrier_id(std::span<const Link> links, const Link& port) {
+  const auto hash_carrier = [](const Link& link) {
+    return XXH32(&link.carrier_change_count, sizeof link.carrier_change_count, link.ifindex);
+  };
+  const std::vector<const Link*> taps = list_guest_taps(links, port);
+  uint32_t id = taps.empty() ? hash_carrier(port) : 0;
+  for (const Link* tap : taps) {
+    id += hash_carrier(*tap);
+  }
+  return std::max(id, 1U);
+}
+
+uint64_t make_tag_mark(uint64_t tag_hash, uint32_t carrier_id) {
+  return tag_hash != 0 ? XXH64(&tag_hash, sizeof tag_hash, carrier_id) | 1 : 0;
 }
 
 uint64_t hash_domain_tags(const schema::ReportedPort& port) {

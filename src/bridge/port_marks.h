@@ -2,12 +2,15 @@
 // alternative name of the port, so it needs no controller and ends with the device:
 //
 //   overlay-guest-MAC-IFINDEX   The guest's address, if the port's own does not show it.
-//   overlay-tags-HASH-IFINDEX   The tags of the guest's libvirt domain, if it has any.
+//   overlay-tags-HASH-IFINDEX   The tags of the guest's libvirt domain, if it has any, and the
+//                               port's carrier ID.
 //
 // A VM's entry outlives its domain until the host's report reaches a controller, and the next
 // domain may have the same address. overlayd therefore gives an entry with a domain's tags only to
 // a port with the mark of those tags.
 #pragma once
+
+#include <span>
 
 #include "bridge/netlink.h"
 
@@ -25,6 +28,12 @@ enum class PortMark : uint8_t { kGuestAddress, kTagHash };
 uint64_t read_port_mark(const Link& port, PortMark mark);
 /// Replaces that mark of `port`. A `value` of 0 only removes it.
 void write_port_mark(Netlink& netlink, const Link& port, PortMark mark, uint64_t value);
+
+/// A port can outlast its guest, if it is a persistent TAP device or leads to a firewall bridge.
+/// The result changes whenever a hypervisor opens or closes the guest's device. It is never 0.
+uint32_t get_carrier_id(std::span<const Link> links, const Link& port);
+/// Returns the value of PortMark::kTagHash for a result of hash_domain_tags(), or 0 if that is 0.
+uint64_t make_tag_mark(uint64_t tag_hash, uint32_t carrier_id);
 
 /// Returns 0 if `port` has no tags.
 uint64_t hash_domain_tags(const schema::ReportedPort& port);

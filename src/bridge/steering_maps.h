@@ -68,6 +68,7 @@ struct SteeringDevice {
   /// Of a VXLAN device: its MTU if a lower device limits that, or 0.
   /// Of kRoleHoldQueue: the device for the packets with kTransmitHoldMark.
   /// Of kRoleOtherPort: its bridge.
+  /// Of a guest port: get_carrier_id() when its identity was last checked, or 0.
   uint32_t tunnel_ifindex;
   /// Of a VXLAN device whose MTU was raised.
   uint32_t original_mtu;

@@ -194,6 +194,9 @@ void AdoptedPorts::open_classifier() {
                     receive_port, bridge::kOwnerDaemon});
     }
   }
+  if (classifier_ && classifier_->new_port_hold) {
+    host_.inherited_port_hold = classifier_->new_port_hold->export_state();
+  }
   classifier_.reset();
   if (steering) {
     steering->get_state().host_address = config_.uplink.address;
@@ -530,11 +533,8 @@ std::optional<bridge::AdoptedNetwork> AdoptedPorts::read_network(Classifier& cla
 
 std::optional<std::string> AdoptedPorts::prepare_new_port_hold(Classifier& classifier) {
   auto inherited_state = std::exchange(host_.inherited_port_hold, std::nullopt);
-  if (classifier.steering.get_owner() != bridge::kOwnerDaemon) {
-    classifier.new_port_hold.reset();
-    return std::nullopt;
-  }
   try {
+    // Also while the kernel has the traffic, because a port can be unidentified at the take-over.
     if (!classifier.new_port_hold) {
       classifier.new_port_hold =
           inherited_state
@@ -543,7 +543,7 @@ std::optional<std::string> AdoptedPorts::prepare_new_port_hold(Classifier& class
               : std::make_shared<bridge::NewPortHold>(classifier.netlink, classifier.steering);
       host_.new_port_hold = classifier.new_port_hold;
     }
-    classifier.new_port_hold->prepare_slots();
+    classifier.new_port_hold->prepare_slots(classifier.links.get_index());
     // check_host_devices() has emptied the set.
     if (classifier.host_ifindexes.insert(classifier.new_port_hold->get_ifindex()).second) {
       classifier.new_port_hold->attach_device();
@@ -571,7 +571,7 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
     // Last, because these frames can show a guest's arrival, for which its port needs a long queue.
     const absl::Cleanup release = [&] {
       if (classifier.new_port_hold) {
-        classifier.new_port_hold->release_frames();
+        classifier.new_port_hold->release_frames(links);
       }
     };
     if (!std::exchange(classifier.has_all_networks, true)) {

@@ -67,7 +67,6 @@ class AdoptedPorts {
     bridge::Netlink netlink;
     MigrationQueueManager leaving_guests;
     SharedAddressMonitor shared_addresses;
-    /// While overlayd is the owner.
     std::shared_ptr<bridge::NewPortHold> new_port_hold;
     bridge::PortBinder binder{
         netlink, steering, [this](int ifindex) { leaving_guests.on_guest_arrival(ifindex); },

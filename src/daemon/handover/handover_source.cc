@@ -61,7 +61,7 @@ admin::NewPortHold encode_port_hold(bridge::NewPortHold::State state, Descriptor
   admin::NewPortHold message;
   message.set_device_descriptor(descriptors.add(std::move(state.device)));
   for (const auto& [ifindex, frames] : state.frames) {
-    for (const auto& [vni, bytes] : frames) {
+    for (const auto& [vni, bytes, read_time] : frames) {
       admin::NewPortHold::Frame& frame = *message.add_frames();
       frame.set_ifindex(ifindex);
       frame.set_vni(vni);
