@@ -89,8 +89,11 @@ DomainInterfaces list_interfaces(const std::string& name, const json& instance) 
       return device.value().value(key, config.value("volatile." + device.key() + "." + key, ""));
     };
     if (const auto mac = common::parse_mac(get_setting("hwaddr"))) {
-      interfaces[get_setting("host_name")] = {
-          .domain_name = name, .mac = *mac, .tags = DomainTags(), .is_from_libvirt = false};
+      interfaces[get_setting("host_name")] = {.domain_name = name,
+                                              .mac = *mac,
+                                              .tags = DomainTags(),
+                                              .is_from_libvirt = false,
+                                              .uuid = config.value("volatile.uuid", "")};
     }
   }
   return interfaces;
