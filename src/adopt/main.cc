@@ -55,6 +55,9 @@ class CommandLine {
       return report_error(error, kExitNotInEffect);
     } catch (const ctl::CallError& error) {
       const grpc::StatusCode code = error.get_status().error_code();
+      if (code == grpc::INVALID_ARGUMENT) {
+        return report_error(error, common::kExitInvalidInput);
+      }
       const bool is_refused = code == grpc::FAILED_PRECONDITION || code == grpc::ABORTED ||
                               code == grpc::PERMISSION_DENIED;
       return report_error(error, is_refused ? kExitRefused : common::kExitFailure);

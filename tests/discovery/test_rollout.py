@@ -99,7 +99,7 @@ def test_token_admits_only_new_hosts_until_it_expires(fleet):
 
     def get_refusal(host, token, **options):
         result = run_join(host, token, directory_name="other", check=False, **options)
-        assert result.returncode != 0
+        assert result.returncode in (2, 3)
         assert not (host.directory / "other" / "host" / "certificate.pem").exists()
         return result.stderr
 
@@ -107,6 +107,7 @@ def test_token_admits_only_new_hosts_until_it_expires(fleet):
     for _ in range(2):
         assert "already in the inventory" in get_refusal(first, token)
     assert "its address in the inventory" in get_refusal(second, token, name="h1")
+    assert first.address in get_refusal(first, token, name="h3")
     assert "not the whole output" in get_refusal(second, token[:-20])
     named_token = issue_token(fleet, "--host=h1")
     assert "only host 'h1'" in get_refusal(second, named_token)
