@@ -16,7 +16,7 @@ namespace {
 using check::WireOutcome;
 
 constexpr size_t kMaxEventCount = 256;
-/// Frames read from a TAP device before the others get their turn, and from a ring at once.
+/// Frames read from a ring at once, and from a TAP device with one reading of the clock.
 constexpr size_t kReadBatchSize = 64;
 constexpr size_t kBatchCapacity = 16 << 10;
 constexpr int64_t kReconnectIntervalNs = 20 * kMillisecond;
@@ -248,8 +248,11 @@ void Worker::receive_frame(EndpointIndex source, Attachment attachment, wire::By
 
 void Worker::read_tap(EndpointIndex endpoint) {
   std::array<uint8_t, kMaxMtu + wire::kEthernetHeaderSize> buffer;
-  now_ns_ = get_time_ns();
-  for (size_t count = 0; count < kReadBatchSize; ++count) {
+  // A slow iteration must not limit a host's rate: no record shows how long its device was queued.
+  for (size_t count = 0; count < config_.tap_queue_length; ++count) {
+    if (count % kReadBatchSize == 0) {
+      now_ns_ = get_time_ns();
+    }
     const wire::Bytes frame = ports_[endpoint]->tap->read_frame(buffer);
     if (frame.empty()) {
       return;
@@ -262,7 +265,7 @@ void Worker::read_tap(EndpointIndex endpoint) {
 size_t Worker::read_ring(EndpointIndex endpoint) {
   virtio::NetDriver& driver = *ports_[endpoint]->driver;
   std::array<wire::Bytes, kReadBatchSize> frames;
-  // A slow iteration must not limit a host's rate: no record shows how long its ring was queued.
+  // Like a TAP device, a ring is read completely.
   size_t total_count = 0;
   for (size_t count = frames.size(); count == frames.size() && total_count < config_.ring_size;
        total_count += count) {
