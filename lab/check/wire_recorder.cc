@@ -24,6 +24,8 @@ constexpr uint16_t kTransparentEthernetBridging = 0x6558;
 /// The class and the type of the option that carries tags.
 constexpr uint32_t kTagOptionId = 0xFF0101;
 constexpr Nanoseconds kDelayedRunResolution = traffic::kMillisecond;
+/// The rehash of a single map of all tracks would stall the fabric for 200 ms.
+constexpr size_t kTrackShardCount = 251;
 
 struct PathKey {
   uint32_t source_address;
@@ -246,20 +248,9 @@ class WireRecorder::Implementation {
   records::WireRecord build_record() const {
     records::WireRecord record;
     record.mutable_latenesses()->Add(latenesses_.begin(), latenesses_.end());
-    for (const auto& [key, track] : tracks_) {
-      records::Track& message = *record.add_tracks();
-      store_track_key(key, message);
-      const std::vector<uint32_t>& tags = tag_lists_[track.tag_list_index];
-      message.mutable_tags()->Add(tags.begin(), tags.end());
-      track.sequences.encode(*message.mutable_sequences());
-      message.set_first_ns(track.first_time);
-      message.set_last_ns(track.last_time);
-      message.set_highest_sequence_ns(track.highest_sequence_time);
-      for (const DelayedRun& run : track.delayed_runs) {
-        records::DelayedRun& run_message = *message.add_delayed_runs();
-        run_message.set_first_sequence(run.first_sequence);
-        run_message.set_count(run.count);
-        run_message.set_time_ns(run.time);
+    for (const auto& shard : track_shards_) {
+      for (const auto& [key, track] : shard) {
+        store_track(key, track, *record.add_tracks());
       }
     }
     record.mutable_later_fragments()->Add(later_fragments_.begin(), later_fragments_.end());
@@ -279,6 +270,22 @@ class WireRecorder::Implementation {
   }
 
  private:
+  void store_track(const TrackKey& key, const Track& track, records::Track& message) const {
+    store_track_key(key, message);
+    const std::vector<uint32_t>& tags = tag_lists_[track.tag_list_index];
+    message.mutable_tags()->Add(tags.begin(), tags.end());
+    track.sequences.encode(*message.mutable_sequences());
+    message.set_first_ns(track.first_time);
+    message.set_last_ns(track.last_time);
+    message.set_highest_sequence_ns(track.highest_sequence_time);
+    for (const DelayedRun& run : track.delayed_runs) {
+      records::DelayedRun& run_message = *message.add_delayed_runs();
+      run_message.set_first_sequence(run.first_sequence);
+      run_message.set_count(run.count);
+      run_message.set_time_ns(run.time);
+    }
+  }
+
   /// A sender without a lease repeats a packet in control messages.
   void add_segment(const PathKey& path, const records::Segment& segment, Nanoseconds time) {
     std::vector<uint8_t>& payload = partial_payloads_[path];
@@ -361,7 +368,7 @@ class WireRecorder::Implementation {
   }
 
   void record_frame(const TrackKey& key, const TestHeader& header, Bytes tags, Nanoseconds time) {
-    const auto [entry, is_new] = tracks_.try_emplace(key);
+    const auto [entry, is_new] = track_shards_[key.channel % kTrackShardCount].try_emplace(key);
     Track& track = entry->second;
     if (is_new) {
       track.first_time = time;
@@ -392,7 +399,7 @@ class WireRecorder::Implementation {
   Nanoseconds clock_offset_;
   uint32_t nominal_mtu_;
   bool merges_kernel_ports_;
-  absl::flat_hash_map<TrackKey, Track> tracks_;
+  std::array<absl::flat_hash_map<TrackKey, Track>, kTrackShardCount> track_shards_;
   absl::flat_hash_map<PathKey, std::vector<uint8_t>> partial_payloads_;
   absl::flat_hash_map<PathKey, std::vector<records::MtuSpan>> mtu_spans_;
   /// By destination address, whether the format is Geneve, and second.

@@ -18,7 +18,7 @@ from .schema import Release, UnderlayTable
 
 T = TypeVar("T")
 
-KERNEL_FPS_PER_THREAD = 36_000
+KERNEL_FPS_PER_THREAD = 24_000
 MAX_KERNEL_THREADS = 32
 
 
