@@ -41,3 +41,6 @@ In the 5-host scenario on that machine, the frames for a VM that had just moved 
 1. One idle machine of 32 cores: which promises do 40 and 100 hosts break under this cloud, and why? The shared machine runs compilers and cannot hold their devices.
 2. Once those pass, 101 machines of 4 cores: do 400 hosts keep the promises at 3 M frames/s, and where does the time go? Four hosts at that rate fill 4 cores, so no smaller cluster answers it.
 3. Once that run finishes, the same for 1,000 hosts at 7.5 M frames/s, on 251 machines.
+
+Some machines lose up to half of their time to their hypervisor, and one such machine makes a run void. The clusters for questions 2 and 3 therefore start with spare machines of 8 cores.
+Each runs a fixed load for 8 s, and those that lose the most are given up before the first run.
