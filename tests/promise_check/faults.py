@@ -12,9 +12,9 @@ import signal
 
 from edits import Editor
 from fleet import CONTROL_ADDRESSES, get_runtime_directory, is_stopped, read_timeslice_counts
+from moves import Migrator
 from plan import CONTROLLER_NAMES, ETCD_NAMES, PATH_DELAYS_US
 from rollout import Rollout
-from tap_device import OLD_PORT_LIFETIME_S
 
 FIRST_FAULT_S = 3
 # The protocol assumes that a reboot outlasts max_packet_lifetime.
@@ -22,7 +22,7 @@ MIN_REBOOT_S = 2.2
 SMALL_MTU = 1500
 DISK_SAMPLE_INTERVAL_S = 1
 FAULT_NAMES = ("kill", "reboot", "pause", "handover", "partition", "dead_path", "filter", "mtu",
-               "delay", "control", "agent", "flood", "stage", "move", "edit")
+               "delay", "control", "agent", "flood", "stage", "move", "unmanaged_move", "edit")
 HOST_FAULT_NAMES = ("kill", "kill", "reboot", "pause", "pause", "handover", "handover")
 UNDERLAY_FAULT_NAMES = ("partition", "partition", "dead_path", "filter", "mtu", "delay")
 
@@ -41,6 +41,7 @@ class Faults:
         self._rule_numbers = itertools.count()
         self._rollout = Rollout(fleet)
         self._editor = Editor(fleet)
+        self._migrator = Migrator(fleet, call_recorder)
 
     async def run(self, origin_ns):
         self._origin_ns = origin_ns
@@ -254,47 +255,57 @@ class Faults:
             await asyncio.sleep(DISK_SAMPLE_INTERVAL_S)
 
     async def _run_moves(self, track_index, vms):
-        """A VM moves among the managed hosts that have its kind of port and its recorder."""
         if "move" not in self._enabled_names:
             return
         generator = random.Random(f"{self._plan.seed}/moves{track_index}")
         hosts = {vm.index: vm.host for vm in vms}
         vm = vms[0]
-        kernel_hosts = self._plan.kernel_hosts
         await self._sleep_until(FIRST_FAULT_S)
         for number in itertools.count():
             vm = vm if generator.random() < 0.25 else generator.choice(vms)
             old_host = hosts[vm.index]
             machine_index = self._plan.get_machine_index(old_host)
-            candidates = self._rollout.adopted_hosts if old_host in kernel_hosts else [
-                host for host in self._plan.vhost_hosts
-                if self._plan.get_machine_index(host) == machine_index]
-            if old_host not in candidates or len(candidates) < 2:
+            if not (candidates := self._list_new_hosts(old_host)):
                 if self._get_elapsed_s() > self._duration_s:
                     return
                 await asyncio.sleep(0.1)
                 continue
-            new_host = hosts[vm.index] = generator.choice(sorted(set(candidates) - {old_host}))
+            new_host = generator.choice(candidates)
+            is_announced = old_host not in self._plan.kernel_hosts or (
+                generator.random() < 0.5 and {old_host, new_host} <= self._rollout.adopted_hosts)
             key = f"move/{track_index}/{number}"
-            with self._rollout.keep_adopted(old_host, new_host):
+            with self._rollout.postpone_hand_back(old_host, new_host):
                 start_ns = await self._machines.share_result(
-                    f"{key}/armed", 0, lambda: self._arm_move(vm, new_host))
+                    f"{key}/armed", 0, lambda: self._arm_move(vm, new_host, is_announced))
                 if start_ns is None:
                     return
                 self._start_move_fault(old_host, new_host, generator)
                 downtime_s = generator.choice([0, 0.02, 0.1, 0.3])
-                await self._machines.share_result(
-                    f"{key}/arrived", machine_index,
-                    lambda: self._migrate_guest(vm, old_host, new_host, downtime_s, start_ns))
+                if await self._machines.share_result(
+                        f"{key}/arrived", machine_index, lambda: self._migrator.migrate_guest(
+                            vm, old_host, new_host, downtime_s, start_ns, is_announced)):
+                    hosts[vm.index] = new_host
             await asyncio.sleep(generator.uniform(0.2, 4))
 
-    async def _arm_move(self, vm, new_host):
-        """Returns the time of the command, or None at the end of the run."""
+    def _list_new_hosts(self, old_host):
+        """A VM moves among the hosts that have its kind of port and its recorder."""
+        plan = self._plan
+        if old_host not in plan.kernel_hosts:
+            hosts = [host for host in plan.vhost_hosts
+                     if plan.get_machine_index(host) == plan.get_machine_index(old_host)]
+        elif "unmanaged_move" in self._enabled_names:
+            hosts = plan.kernel_hosts
+        else:
+            hosts = self._rollout.adopted_hosts
+        return sorted(set(hosts) - {old_host}) if old_host in hosts else []
+
+    async def _arm_move(self, vm, new_host, is_announced):
+        """Returns the time at which the move began, or None at the end of the run."""
         if self._get_elapsed_s() > self._duration_s - 3:
             return None
         start_ns = self._get_time_ns()
-        await self._fleet.run_overlayctl("vm", "move", vm.name, f"h{new_host}", "--wait",
-                                         "--accept-mtu-reduction")
+        if is_announced:
+            await self._migrator.announce_move(vm, new_host)
         return start_ns
 
     def _start_move_fault(self, old_host, new_host, generator):
@@ -310,14 +321,3 @@ class Faults:
             self._start_underlay_fault(name, [first], [second], generator, delay_s)
         else:
             self._start_host_fault(name, first, generator, delay_s)
-
-    async def _migrate_guest(self, vm, old_host, new_host, downtime_s, start_ns):
-        if new_host in self._plan.kernel_hosts:
-            await self._call_recorder("create_port", vm.index, new_host)
-        await asyncio.sleep(0.1)
-        stop_ns = self._get_time_ns()
-        await self._call_recorder("migrate", vm.index, new_host, downtime_s)
-        self._fleet.add_event("move", start_ns, vm=vm.index, old_host=old_host, new_host=new_host,
-                              stop_ns=stop_ns)
-        if new_host in self._plan.kernel_hosts:
-            await asyncio.sleep(OLD_PORT_LIFETIME_S)

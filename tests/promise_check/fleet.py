@@ -21,6 +21,7 @@ ETCD_MEMBERS = {name: f"10.255.1.{number}" for number, name in enumerate(ETCD_NA
 CONTROL_ADDRESSES = {**CONTROLLERS, **ETCD_MEMBERS, "operator": "10.255.2.1"}
 GATEWAY_MAC = "02:00:a9:fe:00:01"
 READY_TIMEOUT_S = 20
+HOOK_TIMEOUT_S = 10
 ADOPTED_RECEIVE_PORT = 14789
 OPERATOR_OPTIONS = ("--controller", ",".join(CONTROLLER_ENDPOINTS),
                     "--credentials", CREDENTIALS_DIRECTORY / "operator")
@@ -57,9 +58,18 @@ def get_runtime_directory(host):
     return get_host_directory(host) / "run"
 
 
+def get_libvirt_directory(host):
+    return get_host_directory(host) / "libvirt"
+
+
 def list_adoption_options(host):
-    return ["--host", f"h{host}", "--runtime-directory", get_runtime_directory(host),
+    return ["--runtime-directory", get_runtime_directory(host),
             "--config", get_host_directory(host) / "overlayd.toml"]
+
+
+def list_agent_options(host):
+    return [*list_adoption_options(host), "--agent-directory", get_host_directory(host) / "agent",
+            "--libvirt-directory", get_libvirt_directory(host)]
 
 
 def get_probe_addresses(machine_index):
@@ -72,11 +82,11 @@ def enter_namespace(name):
     return ["ip", "netns", "exec", name]
 
 
-async def run_command(*arguments):
+async def run_command(*arguments, input_text=""):
     """Returns the exit status and the output."""
-    process = await asyncio.create_subprocess_exec(*arguments, stdout=subprocess.PIPE,
-                                                   stderr=subprocess.STDOUT)
-    output = (await process.communicate())[0]
+    process = await asyncio.create_subprocess_exec(
+        *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    output = (await process.communicate(input_text.encode()))[0]
     return process.returncode, output.decode().strip()
 
 
@@ -143,6 +153,7 @@ class Fleet:
         directory = get_host_directory(host)
         get_runtime_directory(host).mkdir(parents=True)
         (directory / "state").mkdir()
+        get_libvirt_directory(host).mkdir()
         for name in ("ca.pem", "certificate.pem", "key.pem", "control.key"):
             (directory / name).touch(0o600)
             (directory / name).write_text(credentials[name])
@@ -295,8 +306,16 @@ link set vx-{network} up
 
     async def try_owner_change(self, command, host):
         """Runs `take-over` or `hand-back`, and returns the exit status and the output."""
-        return await self._run_operator_command(f"h{host}", "overlay-adopt", command,
-                                                *list_adoption_options(host), "--timeout", "30")
+        return await self._run_operator_command(
+            f"h{host}", "overlay-adopt", command, "--host", f"h{host}",
+            *list_adoption_options(host), "--timeout", "30")
+
+    async def run_libvirt_hook(self, host, operation, domain_xml):
+        """Returns the exit status and the output."""
+        return await run_command(
+            *enter_namespace(f"h{host}"), self._get_program("overlay-adopt"), "wait-for-ports",
+            "--operation", operation, *list_agent_options(host), "--timeout", str(HOOK_TIMEOUT_S),
+            input_text=domain_xml)
 
     async def _run_operator_command(self, namespace, program, *arguments):
         start_ns = self.machines.get_time_ns()
@@ -329,11 +348,9 @@ link set vx-{network} up
 
     async def start_agent(self, host):
         """It takes the controllers and the host's credentials from overlayd.toml."""
-        directory = get_host_directory(host)
         await self._start_service(f"agent{host}", [
-            self._get_program("overlay-adopt"), "agent", "--config", directory / "overlayd.toml",
-            "--runtime-directory", get_runtime_directory(host),
-            "--agent-directory", directory / "agent"], namespace=f"h{host}")
+            self._get_program("overlay-adopt"), "agent", *list_agent_options(host)],
+            namespace=f"h{host}")
 
     async def hand_over(self, host):
         old_process = self.processes[f"h{host}"]

@@ -140,28 +140,32 @@ class Judge:
             elif receiver not in (self._peers[source] if row[3] == BROADCAST else [row[3]]):
                 self._check_flooded_copy(row, receiver, time_ns)
             elif (source, number, receiver) in self._arrivals:
-                self._report("P6 duplicated", row, receiver)
+                if not has_overlap(self._get_way(source, receiver).second_ports, row[0],
+                                   self._arrivals[source, number, receiver]):
+                    self._report("P6 duplicated", row, receiver)
             else:
                 self._arrivals[source, number, receiver] = time_ns
                 self._policy.add_arrival(row, receiver, time_ns)
                 if value != row[6]:
                     self._report("P6 corrupted", row, receiver)
                 flow = (source, receiver, row[3], row[4])
-                if number < highest_numbers.get(flow, -1):
+                if number > highest_numbers.get(flow, -1):
+                    highest_numbers[flow] = number
+                elif not has_overlap(self._get_way(source, receiver).unmanaged_moves, row[0],
+                                     time_ns):
                     self._report("P3 reordered", row, receiver,
                                  f", after frame {highest_numbers[flow]}")
-                else:
-                    highest_numbers[flow] = number
 
     def _check_flooded_copy(self, row, receiver, time_ns):
         """A Linux bridge floods a unicast frame within its network, where the rules still apply."""
+        way = self._get_way(row[1], receiver)
+        if receiver == row[1] and has_overlap(way.second_ports, row[0], row[0]):
+            return
         if (receiver not in self._peers[row[1]]
                 or self._vms[receiver].host not in self._record.plan.kernel_hosts):
             self._report("P2 misdelivered", row, receiver)
-            return
-        way = self._get_way(row[1], receiver)
-        if (self._policy.get_permission(row, receiver, way, lambda: time_ns) is Permission.DENIED
-                and not has_overlap(way.unmanaged_destinations, row[0], time_ns)):
+        elif (self._policy.get_permission(row, receiver, way, lambda: time_ns) is Permission.DENIED
+              and not has_overlap(way.unmanaged_destinations, row[0], time_ns)):
             self._report("P2 rule bypassed", row, receiver, ", flooded")
 
     def _check_host_stack(self, row, host, time_ns):

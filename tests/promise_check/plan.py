@@ -139,6 +139,10 @@ def format_policy(network):
             f"destination_tag = {DENIED_DESTINATION_TAG} }}]")
 
 
+def get_port_name(vm, port_number):
+    return f"vnet{vm.index}-{port_number}"
+
+
 def get_host_address(host):
     return f"10.64.{host // 250}.{host % 250 + 1}"
 

@@ -270,9 +270,10 @@ class Recorder:
             else:
                 guest.device.migrate(get_port_socket(guest.vm, host), downtime_s, announce_guest)
             return
-        if request == "create_port":
-            self._guests[arguments[0]].device.create_next_port(arguments[1],
-                                                               lambda: self._reply(key))
+        if request in ("create_other_port", "close_other_port"):
+            # Both wait for the RTNL lock, which must not stall the guests.
+            change_port = getattr(self._guests[arguments[0]].device, request)
+            threading.Thread(target=lambda: self._reply(key, change_port(*arguments[1:]))).start()
             return
         if request == "set_flooding":
             self._flooders[arguments[0]].is_flooding = arguments[1]

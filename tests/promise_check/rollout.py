@@ -48,8 +48,8 @@ class Rollout:
                 self._hand_back, generator.sample(self._kernel_hosts, 2))])
 
     @contextlib.contextmanager
-    def keep_adopted(self, *hosts):
-        """A move from or to an unmanaged host promises neither order nor delivery."""
+    def postpone_hand_back(self, *hosts):
+        """The operator hands no host back during a migration from or to it."""
         self._move_counts.update(hosts)
         try:
             yield
@@ -80,14 +80,14 @@ class Rollout:
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     @contextlib.contextmanager
-    def _log_owner_change(self, event_type, host):
+    def _log_owner_change(self, event_type, host, **keys):
         """A change that the end of the run interrupts is logged too, as unfinished."""
         start_ns, is_finished = self._get_time_ns(), False
         try:
             yield
             is_finished = True
         finally:
-            self._fleet.add_event(event_type, start_ns, host=host, is_finished=is_finished)
+            self._fleet.add_event(event_type, start_ns, host=host, is_finished=is_finished, **keys)
 
     async def _change_owner(self, command, host):
         with self._log_owner_change(command.replace("-", "_"), host):
@@ -121,7 +121,7 @@ class Rollout:
 
     async def _adopt_in_waves(self):
         async def wait_until_managed(host):
-            with self._log_owner_change("take_over", host):
+            with self._log_owner_change("take_over", host, is_in_wave=True):
                 while not await self._is_managed(host):
                     await asyncio.sleep(RETRY_INTERVAL_S)
 

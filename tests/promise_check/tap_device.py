@@ -7,9 +7,8 @@ import os
 import struct
 import subprocess
 import threading
-import time
 
-from plan import UNDERLAY_MTU
+from plan import UNDERLAY_MTU, get_port_name
 
 TUNSETIFF = 0x400454CA
 IFF_TAP, IFF_NO_PI, IFF_VNET_HDR = 0x2, 0x1000, 0x4000
@@ -18,8 +17,6 @@ NET_HEADER = bytes(10)
 MAX_READ_SIZE = 4096
 # As many frames as the receive ring of a vhost-user guest takes.
 QUEUE_LENGTH = 4096
-# The old hypervisor process exits this long after the guest has started on the new host.
-OLD_PORT_LIFETIME_S = 0.3
 
 
 def call_in_namespace(host, function):
@@ -35,21 +32,19 @@ def call_in_namespace(host, function):
 
 
 class TapDevice:
-    """It has the interface of VirtioDevice, but for `create_next_port` and `migrate`."""
+    """It sends and receives as VirtioDevice does. In a migration it has a second port."""
 
     def __init__(self, vm):
         self._vm = vm
-        self._port_count = 0
-        self._descriptor, self._hypervisor = self._create_port(vm.host)
-        self._next_port = None
+        self._descriptor, self._hypervisor = self._create_port(vm.host, 0)
+        self._other_port = None
         self.is_stopped = False
         self.has_connected = threading.Event()
         self.has_connected.set()
 
-    def _create_port(self, host):
+    def _create_port(self, host, port_number):
         """Returns the descriptor, and a process of the host that holds it as QEMU would."""
-        name = f"vnet{self._vm.index}-{self._port_count}"
-        self._port_count += 1
+        name = get_port_name(self._vm, port_number)
         descriptor = call_in_namespace(
             host, lambda: os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK))
         fcntl.ioctl(descriptor, TUNSETIFF,
@@ -79,25 +74,22 @@ class TapDevice:
         except BlockingIOError:
             return frames
 
-    def create_next_port(self, host, on_creation):
-        def create_port():
-            self._next_port = self._create_port(host)
-            on_creation()
+    def create_other_port(self, host, port_number):
+        self._other_port = self._create_port(host, port_number)
 
-        threading.Thread(target=create_port, daemon=True).start()
+    def close_other_port(self):
+        descriptor, hypervisor = self._other_port
+        os.close(descriptor)
+        hypervisor.kill()
+        hypervisor.wait()
 
     def migrate(self, downtime_s, on_arrival):
-        """Stops the guest, and continues it on the port from `create_next_port`."""
+        """Stops the guest, and continues it on the other port."""
         def continue_guest():
-            time.sleep(downtime_s)
-            old_descriptor, old_hypervisor = self._descriptor, self._hypervisor
-            self._descriptor, self._hypervisor = self._next_port
+            (self._descriptor, self._hypervisor), self._other_port = self._other_port, (
+                self._descriptor, self._hypervisor)
             on_arrival()
             self.is_stopped = False
-            time.sleep(OLD_PORT_LIFETIME_S)
-            os.close(old_descriptor)
-            old_hypervisor.kill()
-            old_hypervisor.wait()
 
         self.is_stopped = True
-        threading.Thread(target=continue_guest, daemon=True).start()
+        threading.Timer(downtime_s, continue_guest).start()

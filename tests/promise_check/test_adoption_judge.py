@@ -48,9 +48,9 @@ def export(time_s, values, is_final=False):
     return make_event("export", time_s, time_s + 0.1, values=values, is_final=is_final)
 
 
-def move_client(start_s):
-    return make_event("move", start_s, start_s + 0.2, vm=CLIENT.index, old_host=CLIENT.host,
-                      new_host=SPARE_HOST, stop_ns=convert_to_ns(start_s))
+def move_vm(vm, stop_s):
+    return make_event("move", stop_s - 0.2, stop_s + 0.2, vm=vm.index, old_host=vm.host,
+                      new_host=SPARE_HOST, stop_ns=convert_to_ns(stop_s))
 
 
 # Each record begins with the adoption of all hosts, and with a request that opens flow 1.
@@ -89,6 +89,18 @@ CASES = {
         change_owner("hand_back", SERVER, 9, 11)]),
     "reordered in a hand-back": ("P3 reordered", [send(1), send(2)], [receive(2), receive(1)], [
         change_owner("hand_back", CLIENT, 9, 11)]),
+    "lost in a move": (LOST, [send()], [], [move_vm(SERVER, 9.9)]),
+    "lost in a move from an unmanaged host": (None, [send()], [], [
+        hand_back(SERVER), move_vm(SERVER, 9.9)]),
+    "lost after a move from an unmanaged host": (LOST, [send()], [], [
+        hand_back(SERVER), move_vm(SERVER, 8.7)]),
+    "repeated before a move": ("P6 duplicated", [send()], [receive(), receive()], [
+        move_vm(SERVER, 10.1)]),
+    "repeated before a move from an unmanaged host": (None, [send()], [receive(), receive()], [
+        hand_back(SERVER), move_vm(SERVER, 10.1)]),
+    "repeated after a move from an unmanaged host": (
+        "P6 duplicated", [send()], [receive(), receive()],
+        [hand_back(SERVER), move_vm(SERVER, 9.9)]),
     "changed": ("P6 corrupted", [send()], [receive(checksum=0)], [hand_back(SERVER)]),
     "delayed by a hand-back": (DELAYED, [send()], [receive(time_s=10.5)], [
         change_owner("hand_back", SERVER, 9, 11)]),
@@ -133,7 +145,7 @@ CASES = {
                                 [REPLY_ARRIVAL], []),
     "reply denied": (LOST, [REPLY], [], []),
     "reply denied after a crash": (LOST, [REPLY], [], [make_event("kill", 5, 6, host=CLIENT.host)]),
-    "reply denied after a move": (LOST, [REPLY], [], [move_client(5)]),
+    "reply denied after a move": (LOST, [REPLY], [], [move_vm(CLIENT, 5)]),
     "reply denied after a take-over": (None, [REPLY], [], [
         hand_back(CLIENT), change_owner("take_over", CLIENT, 7, 8)]),
     "reply denied after a take-over and a request": (
@@ -155,7 +167,7 @@ CASES = {
         edit(3, 1), edit(4, 2, status=1), export(5, {"tag/a": 1}), export(6, {"tag/a": 2})]),
     "valid edit rejected": (FAILED, [], [], [edit(3, 1, status=2)]),
     "hosts kept": (None, [], [], [export(9, FINAL_HOSTS, is_final=True)]),
-    "move lost": ("edit lost", [], [], [move_client(5), export(9, FINAL_HOSTS, is_final=True)]),
+    "move lost": ("edit lost", [], [], [move_vm(CLIENT, 5), export(9, FINAL_HOSTS, is_final=True)]),
     "stage not saved": ("P4 stage not saved", [], [], [
         SWITCHED, make_disk_sample(7, SERVER.host, "legacy")]),
     "stage lowered by a hand-back": (None, [], [], [

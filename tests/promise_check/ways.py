@@ -16,6 +16,10 @@ MIN_TIMEOUT_NS = 4 * SECOND_NS
 GAP_TIMEOUT_NS = SECOND_NS // 2
 # docs/limits.md: a shorter outage can end before the lanes pause.
 BRIEF_OUTAGE_NS = 600_000_000
+# An owner change's 2 s and twice that. `take-over` returns after them, but a wave's event may not.
+PACED_RELEASE_NS = 6 * SECOND_NS
+# The recorder stops a guest at its next poll.
+STOP_LATENCY_NS = 20_000_000
 RETIREMENT_NS = SECOND_NS
 SLOW_RETIREMENT_NS = 6 * SECOND_NS
 MTU_RISE_NS = 3 * SECOND_NS
@@ -86,7 +90,28 @@ def list_residences(events, vm):
             residences.append(
                 (start_ns, find_retirement_time_ns(events, move, retirement_ns), host))
             start_ns, host = move["start_ns"], move["new_host"]
-    return residences + [(start_ns, math.inf, host)]
+    return residences + [(start_ns, math.inf, host)] + [
+        (move["start_ns"], move["end_ns"] + RETIREMENT_NS, move["new_host"])
+        for move in select_events(events, "cancelled_move") if move["vm"] == vm.index]
+
+
+def list_unmanaged_moves(events, plan, vm):
+    """Returns each move from or to an unmanaged host, with the time until which hosts follow it.
+
+    They need the control plane and the agents for that, so any outage prolongs it.
+    """
+    outages = select_events(events, *OUTAGE_TYPES, "control", "agent")
+    intervals = []
+    for move in select_events(events, "move"):
+        if move["vm"] == vm.index and any(
+                has_overlap(list_unmanaged_intervals(events, plan, move[key]), move["start_ns"],
+                            move["end_ns"]) for key in ("old_host", "new_host")):
+            end_ns = move["end_ns"] + RECOVERY_NS
+            for outage in outages:
+                if outage["start_ns"] <= end_ns:
+                    end_ns = max(end_ns, outage["end_ns"] + RECOVERY_NS)
+            intervals.append((move, end_ns))
+    return intervals
 
 
 def list_unmanaged_stays(events, plan, residences):
@@ -165,9 +190,20 @@ class Way:
         self._losses += [(start_ns, end_ns, "timeout")
                          for start_ns, end_ns in merge_intervals(outages, GUEST_RECOVERY_NS)
                          if end_ns - start_ns >= MIN_TIMEOUT_NS]
+        arrivals = list_unmanaged_moves(events, plan, destination)
+        self.unmanaged_moves = [(move["stop_ns"], end_ns) for move, end_ns
+                                in list_unmanaged_moves(events, plan, source) + arrivals]
+        # As with kernel VXLAN, the new port queues the frames that the old one still delivers.
+        self.second_ports = [(move["start_ns"], move["stop_ns"] + STOP_LATENCY_NS)
+                             for move, _ in arrivals]
+        self._losses += [(*interval, "move from or to an unmanaged host")
+                         for interval in self.unmanaged_moves]
+        delays += self.unmanaged_moves
+        self.connection_resets += [(move["stop_ns"], end_ns) for move, end_ns in arrivals]
         self.connection_resets += [loss for loss in self._losses if loss[2] == "timeout"]
         # A new owner waits 2 s for a peer that missed a probe, and then paces the held frames.
-        delays += [(max(start_ns, event["start_ns"]), event["end_ns"])
+        delays += [(max(start_ns, event["start_ns"]),
+                    event["end_ns"] + (PACED_RELEASE_NS if event.get("is_in_wave") else 0))
                    for event in select_events(events, "take_over", "hand_back")
                    if event["host"] in self.list_hosts(event["start_ns"], event["end_ns"])[0]
                    for start_ns, end_ns in partitions_and_dead_paths
