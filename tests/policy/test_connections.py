@@ -7,11 +7,12 @@ import socket
 import struct
 
 import pytest
-from harness import LinuxGuest, wait_until
+from harness import LinuxGuest, VirtioDriver, poll_until, wait_until
 from harness.guest import parse_mac
 from harness.namespace import Namespace
 
 TCP_PORT, UDP_PORT = 5432, 5353
+MACS, TAGS = ("52:54:00:00:00:01", "52:54:00:00:00:02"), (10, 20)
 TIMEOUT_S = 30
 ETH_P_ALL = 3
 NETWORK_KEYS = f"""default = "deny"
@@ -230,22 +231,94 @@ def test_vlan_tags_fragments_errors_and_denied_floods(fleet):
     assert count_slow_frames(200) <= 0
 
 
-def test_connections_of_tap_ports_outlast_restarts(fleet):
+def start_hosts_with_own_ports(fleet, port_keys):
+    """Returns the client's host and the server's, which are not adopted."""
     hosts = fleet.create_hosts(2)
-    macs = ["52:54:00:00:00:01", "52:54:00:00:00:02"]
     inventory = f'[[network]]\nname = "shop"\nvni = 100\n{NETWORK_KEYS}'
-    for host, mac, tag in zip(hosts, macs, (10, 20)):
+    for host, mac, tag in zip(hosts, MACS, TAGS):
         inventory += (
             f'[[host]]\nname = "{host.name}"\naddress = "{host.address}"\n'
             f'[[vm]]\nname = "vm{tag}"\nnetwork = "shop"\nhost = "{host.name}"\nmac = "{mac}"\n'
-            f'port = "tap"\ninterface = "tap{tag}"\ntags = [{tag}]\n'
+            f"tags = [{tag}]\n{port_keys.format(tag=tag)}\n"
         )
     fleet.inventory_path.write_text(inventory)
     fleet.run_overlayctl("apply", fleet.inventory_path)
-    guests = []
-    for host, mac, tag in zip(hosts, macs, (10, 20)):
+    for host in hosts:
         host.config_path.write_text(host.config_path.read_text().replace("vxlan_receive_port", "#"))
         host.start_daemon()
+    return hosts
+
+
+def build_udp_frame(source_index, source_port, destination_port, payload):
+    """The index is 0 for the client and 1 for the server."""
+    macs = parse_mac(MACS[1 - source_index]) + parse_mac(MACS[source_index])
+    header = struct.pack("!HBBHIBBH", 0x0800, 0x45, 0, 68, 0, 64, socket.IPPROTO_UDP, 0)
+    addresses = struct.pack("!II", 1 + source_index, 2 - source_index)
+    udp_header = struct.pack("!HHHH", source_port, destination_port, 48, 0)
+    return macs + header + addresses + udp_header + payload.encode().ljust(40)
+
+
+def test_flows_of_vhost_user_ports_outlast_a_switch_and_restarts(fleet):
+    """Unlike a TCP connection, a UDP flow whose entry is lost stays denied."""
+    hosts = start_hosts_with_own_ports(fleet, 'port = "vhost-user"')
+    client, server = drivers = [VirtioDriver(ring_size=4096) for _ in hosts]
+    client_ports = range(40000, 40100)
+
+    def check_delivery(sender, receiver, allowed_frames, denied_frame):
+        received = set()
+
+        def send_frames():
+            for frame in (denied_frame, *allowed_frames):
+                sender.send_frame(frame)
+            return poll_until(
+                lambda: received.update(receiver.receive_frames()) or received >= allowed_frames, 2
+            )
+
+        wait_until(send_frames, "the allowed frames arrive")
+        assert denied_frame not in received
+
+    def check_replies(step):
+        drop_count = get_counter(hosts[0], "drop_policy")
+        check_delivery(
+            server,
+            client,
+            {build_udp_frame(1, UDP_PORT, port, step) for port in client_ports},
+            build_udp_frame(1, UDP_PORT, client_ports.stop, step),
+        )
+        assert get_counter(hosts[0], "drop_policy") > drop_count, step
+
+    def connect_guests():
+        for driver, host, tag in zip(drivers, hosts, TAGS):
+            path = host.runtime_directory / f"ports/vm{tag}.sock"
+            wait_until(lambda: driver.try_connect_backend(path), f"vm{tag} connects")
+
+    def crash_daemons():
+        for host in hosts:
+            host.stop_daemon(signal.SIGKILL)
+            host.start_daemon()
+        assert not any(driver.is_connected() for driver in drivers)
+        connect_guests()
+
+    connect_guests()
+    requests = {build_udp_frame(0, port, UDP_PORT, "request") for port in client_ports}
+    check_delivery(client, server, requests, build_udp_frame(0, client_ports.stop, 9, "request"))
+    steps = {
+        "start": lambda: None,
+        "switch": lambda: fleet.run_overlayctl("stage", "switched", "--all", "--wait"),
+        "handover": lambda: [host.hand_over() for host in hosts],
+        "crash": crash_daemons,
+        "rollback": lambda: fleet.run_overlayctl("rollback", "legacy", "--wait"),
+    }
+    for name, run_step in steps.items():
+        run_step()
+        check_replies(name)
+    assert get_table_errors(hosts[0]) == []
+
+
+def test_connections_of_tap_ports_outlast_restarts(fleet):
+    hosts = start_hosts_with_own_ports(fleet, 'port = "tap"\ninterface = "tap{tag}"')
+    guests = []
+    for host, mac, tag in zip(hosts, MACS, TAGS):
         guest = Namespace(fleet, f"vm{tag}")
         guest.host, guest.ipv4, guest.ipv6 = host, f"10.0.0.{tag}", f"fd00::{tag}"
         host.run_shell(f"ip link set tap{tag} netns {guest.name}")
@@ -261,7 +334,7 @@ def test_connections_of_tap_ports_outlast_restarts(fleet):
 
     directory = client.host.runtime_directory / "connections-v1"
     assert [path.name.split("-")[:2] for path in directory.iterdir()] == [
-        ["100", parse_mac(macs[0]).hex()]
+        ["100", parse_mac(MACS[0]).hex()]
     ]
 
 
