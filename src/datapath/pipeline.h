@@ -11,6 +11,7 @@
 #include "datapath/adopted/kernel_receiver.h"
 #include "datapath/adopted/kernel_sender.h"
 #include "datapath/control_handler.h"
+#include "datapath/decoded_packet.h"
 #include "datapath/membership/gateway_sources.h"
 #include "datapath/neighbors/neighbor_requests.h"
 
@@ -72,14 +73,6 @@ class Pipeline final : private MoveForwarder, private NeighborRequests::Forwarde
  private:
   /// Notices the end of a stall.
   void check_stalled_uplink();
-  struct DecodedPacket {
-    const InboundPacket* packet;
-    wire::TunnelHeader header;
-    Vm* source;
-    Vm* destination;
-    uint64_t source_hash;
-  };
-
   /// A received frame as its guest sent it. Either VM may be null.
   struct ResolvedFrame {
     ValidatedFrame frame;
@@ -143,7 +136,7 @@ class Pipeline final : private MoveForwarder, private NeighborRequests::Forwarde
   std::span<DecodedPacket> decode_packets(std::span<const InboundPacket> packets);
   /// `source` and `destination` are the VMs with the frame's MAC addresses, or null.
   void receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header, Vm* source,
-                     Vm* destination);
+                     Vm* destination, uint16_t allowing_rule);
   /// The StaleEntryRelay's part of receive_frame(). Returns false if the frame is not its concern.
   bool handle_relay_frame(const InboundPacket& packet, const wire::TunnelHeader& header,
                           const Vm* source, const Vm* destination);

@@ -72,7 +72,8 @@ inline void Pipeline::check_stalled_uplink() {
       moves.hold_unjudged_frame(source, destination, frame, tags.is_relayed)) [[unlikely]] {
     return;
   }
-  if (destination.port->rules.network == nullptr ||
+  if (const auto& network = destination.port->rules.network;
+      network == nullptr || network->count_steady_frame(tags.sender.allowing_rule) ||
       ports.get_enforcer().admit_frame(source, tags.sender, destination, frame)) [[likely]] {
     if (wire::may_be_neighbor_message(frame)) [[unlikely]] {
       neighbor_requests.on_frame_delivered(source, &destination, frame);

@@ -70,7 +70,7 @@ bool Pipeline::read_uplink_backlog(std::optional<uint64_t>& token) {
   return true;
 }
 
-[[gnu::always_inline]] inline std::span<Pipeline::DecodedPacket> Pipeline::decode_packets(
+[[gnu::always_inline]] inline std::span<DecodedPacket> Pipeline::decode_packets(
     std::span<const InboundPacket> packets) {
   // Formats alternate at random in a mixed fleet. Taking one format at a time makes the call of its
   // codec predictable, and each result keeps its packet's index.
@@ -88,6 +88,7 @@ bool Pipeline::read_uplink_backlog(std::optional<uint64_t>& token) {
       DecodedPacket& decoded = decoded_packets_[index];
       if (decode_packet(packets[index], decoded.header)) [[likely]] {
         decoded.packet = &packets[index];
+        decoded.allowing_rule = kUnjudged;
         decoded.source_hash = VmIndex<Vm>::hash_key(
             {decoded.header.vni, ValidatedFrame::from_bytes(decoded.header.frame).source});
         tables.get_vm_index().prefetch_bucket(decoded.source_hash);
@@ -150,13 +151,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     prefetch_sources(batch);
   }
   if (ports.get_enforcer().has_networks()) {
-    for (const DecodedPacket& decoded : batch) {
-      if (const LocalPort* port =
-              decoded.destination != nullptr ? decoded.destination->port : nullptr;
-          port != nullptr && port->rules.is_tracked) {
-        RuleEnforcer::prefetch_connection(*port, decoded.header.frame);
-      }
-    }
+    ports.get_enforcer().judge_steady_frames(batch);
   }
   SenderLimits& limits = control.get_sender_limits();
   if (limits.is_measuring()) [[unlikely]] {
@@ -167,14 +162,14 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     }
   }
   limits.finish_batch(packets.size());
-  for (const auto& [packet, header, source, destination, source_hash] : batch) {
+  for (const auto& [packet, header, source, destination, source_hash, allowing_rule] : batch) {
     if (header.is_control) [[unlikely]] {
       // A marker's reply promises that the frames before it are with their guests.
       ports.flush();
       control.handle_packet(*packet, header.frame);
       moves.on_control_packet();
     } else if (repair_receiver.admit_frame(*packet, header)) [[likely]] {
-      receive_frame(*packet, header, source, destination);
+      receive_frame(*packet, header, source, destination, allowing_rule);
     }
   }
   if (!shed_broadcast_counts_.empty()) [[unlikely]] {
@@ -269,8 +264,9 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
 
 [[gnu::always_inline]] inline void Pipeline::receive_frame(const InboundPacket& packet,
                                                            const wire::TunnelHeader& header,
-                                                           Vm* source, Vm* destination) {
-  SourceTags tags = {.sender = {.option = header.tags}};
+                                                           Vm* source, Vm* destination,
+                                                           uint16_t allowing_rule) {
+  SourceTags tags = {.sender = {.option = header.tags, .allowing_rule = allowing_rule}};
   if (!moves.get_relay().empty() && (source == nullptr || is_on_unmanaged_host(*source)))
       [[unlikely]] {
     if (handle_relay_frame(packet, header, source, destination)) {

@@ -71,8 +71,12 @@ struct RulesView {
   /// The classifier's blocks have room for any `Value` behind their last offset.
   template <typename Value>
   OVERLAY_POLICY_STEP const Value& get_value(uint32_t offset) const {
+#ifdef __bpf__
     return *reinterpret_cast<const Value*>(
         block + mask_index(base_offset + offset, kBlockSize - alignof(Value)));
+#else
+    return *reinterpret_cast<const Value*>(block + base_offset + offset);
+#endif
   }
   OVERLAY_POLICY_STEP const RulesHeader& get_header() const { return get_value<RulesHeader>(0); }
 };
@@ -116,7 +120,10 @@ OVERLAY_POLICY_STEP void add_tag_rules(const RulesView& rules, uint32_t tag,
   uint32_t offset = 0;
   OVERLAY_POLICY_UNROLL
   for (uint32_t index = 0; index < TagBucket::kSize; ++index) {
-    offset |= bucket.tags[index] == tag ? bucket.offsets[index] : 0;
+    if (bucket.tags[index] == tag) {
+      offset = bucket.offsets[index];
+      break;
+    }
   }
   const auto& tag_rules = rules.get_value<EndpointRules>(offset);
   OVERLAY_POLICY_UNROLL
@@ -126,50 +133,74 @@ OVERLAY_POLICY_STEP void add_tag_rules(const RulesView& rules, uint32_t tag,
   }
 }
 
-OVERLAY_POLICY_STEP const RuleSet& find_service_rules(const RulesView& rules, Service service) {
-  const auto port = static_cast<uint16_t>(service);
-  uint32_t node =
-      rules.get_value<ServiceNode>(sizeof(RulesHeader) + (service >> 16) * sizeof(ServiceNode));
+OVERLAY_POLICY_STEP uint32_t find_class_node(const RulesView& rules, uint32_t service_class) {
+  return rules.get_value<ServiceNode>(sizeof(RulesHeader) + service_class * sizeof(ServiceNode));
+}
+
+/// `node` is from find_class_node().
+OVERLAY_POLICY_STEP const RuleSet& find_port_rules(const RulesView& rules, uint32_t node,
+                                                   uint16_t port) {
   if (node < kLeafFlag) {
-    node = rules.get_value<ServiceNode>(node * kPageSize +
-                                        (port >> kLowPortBitCount) * sizeof(ServiceNode));
-  }
-  if (node < kLeafFlag) {
-    node = rules.get_value<ServiceNode>(node * kPageSize +
-                                        port % (1U << kLowPortBitCount) * sizeof(ServiceNode));
+    const uint32_t upper_offset =
+        node * kPageSize + (port >> kLowPortBitCount) * sizeof(ServiceNode);
+    node = rules.get_value<ServiceNode>(upper_offset);
+    // A leaf is read again, because a branch on the port would be unpredictable.
+    node = rules.get_value<ServiceNode>(select_by_mask(
+        get_zero_mask(node & kLeafFlag),
+        node * kPageSize + port % (1U << kLowPortBitCount) * sizeof(ServiceNode), upper_offset));
   }
   return rules.get_value<RuleSet>(rules.get_header().rule_sets_offset +
                                   (node - kLeafFlag) * sizeof(RuleSet));
 }
 
+OVERLAY_POLICY_STEP const RuleSet& find_service_rules(const RulesView& rules, Service service) {
+  return find_port_rules(rules, find_class_node(rules, service >> 16), service);
+}
+
+/// Returns the verdict of the first rule that is in all three sets. It has no branch.
+OVERLAY_POLICY_STEP Verdict select_rule(const RulesHeader& header, const uint64_t* source_rules,
+                                        const uint64_t* destination_rules,
+                                        const RuleSet& service_rules) {
+  uint64_t matches = 0;
+  uint64_t word_index = 0;
+  uint64_t has_no_match = UINT64_MAX;
+  OVERLAY_POLICY_UNROLL
+  for (uint32_t index = 0; index < kRuleWordCount; ++index) {
+    matches |= source_rules[index] & destination_rules[index] & service_rules[index] & has_no_match;
+    has_no_match = get_zero_mask(matches);
+    word_index -= has_no_match;
+  }
+  const uint32_t bit_index = find_lowest_bit(matches | has_no_match);
+  const uint64_t allowing_rules = header.allowing_rules[mask_index(word_index, kRuleWordCount - 1)];
+  return {static_cast<uint16_t>(
+              select_by_mask(has_no_match, header.rule_count, word_index * 64 + bit_index)),
+          Reason::kByRule,
+          (select_by_mask(has_no_match, header.allows_by_default, allowing_rules >> bit_index) &
+           1) != 0};
+}
+
 /// Applies the rules alone.
 OVERLAY_POLICY_STEP Verdict match_rules(const RulesView& rules, const EndpointRules& source,
                                         const EndpointRules& destination, Service service) {
-  const RulesHeader& header = rules.get_header();
-  const RuleSet& service_rules = find_service_rules(rules, service);
-  OVERLAY_POLICY_UNROLL
-  for (uint32_t index = 0; index < kRuleWordCount; ++index) {
-    if (const uint64_t matches =
-            source.as_source[index] & destination.as_destination[index] & service_rules[index]) {
-      const uint32_t bit_index = find_lowest_bit(matches);
-      return {static_cast<uint16_t>(index * 64 + bit_index), Reason::kByRule,
-              (header.allowing_rules[index] >> bit_index & 1) != 0};
-    }
-  }
-  return {header.rule_count, Reason::kByRule, header.allows_by_default != 0};
+  return select_rule(rules.get_header(), source.as_source, destination.as_destination,
+                     find_service_rules(rules, service));
 }
 
-/// False only if no destination would get the packets from `source` to `service`.
-OVERLAY_POLICY_STEP bool may_open_connection(const RulesView& rules, const EndpointRules& source,
-                                             Service service) {
-  const RulesHeader& header = rules.get_header();
-  const RuleSet& service_rules = find_service_rules(rules, service);
+/// False only if no destination would get the packets from `source` to a service with
+/// `service_rules`.
+OVERLAY_POLICY_STEP bool may_open_connection(const RulesHeader& header, const EndpointRules& source,
+                                             const RuleSet& service_rules) {
   uint64_t matches = header.allows_by_default | header.is_audited;
   OVERLAY_POLICY_UNROLL
   for (uint32_t index = 0; index < kRuleWordCount; ++index) {
     matches |= source.as_source[index] & service_rules[index] & header.allowing_rules[index];
   }
   return matches != 0;
+}
+
+OVERLAY_POLICY_STEP bool may_open_connection(const RulesView& rules, const EndpointRules& source,
+                                             Service service) {
+  return may_open_connection(rules.get_header(), source, find_service_rules(rules, service));
 }
 
 }  // namespace overlay::policy

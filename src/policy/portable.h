@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "wire/bytes.h"
+
 /// The kernel rejects the type information of a BPF function with a reference parameter.
 #define OVERLAY_POLICY_STEP [[gnu::always_inline]] inline
 
@@ -24,6 +26,34 @@ OVERLAY_POLICY_STEP uint64_t mask_index(uint64_t value, uint64_t mask) {
   asm volatile("" : "+r"(value));
 #endif
   return value & mask;
+}
+
+/// Returns all ones if `value` is 0, and otherwise 0. It compiles to no branch.
+OVERLAY_POLICY_STEP uint64_t get_zero_mask(uint64_t value) {
+#ifdef __bpf__
+  // BPF has no conditional move, so clang must not recognize the comparison.
+  uint64_t sign = value | -value;
+  asm volatile("" : "+r"(sign));
+  return (sign >> 63) - 1;
+#else
+  return -static_cast<uint64_t>(value == 0);
+#endif
+}
+
+/// Returns `first` if `mask` is all ones, and `second` if it is 0.
+OVERLAY_POLICY_STEP constexpr uint64_t select_by_mask(uint64_t mask, uint64_t first,
+                                                      uint64_t second) {
+  return second ^ ((first ^ second) & mask);
+}
+
+/// wire::load_big_endian(), which for BPF would load single bytes.
+template <typename Integer>
+OVERLAY_POLICY_STEP Integer load_field(const uint8_t* source) {
+#ifdef __bpf__
+  return wire::swap_big_endian(*reinterpret_cast<const volatile Integer*>(source));
+#else
+  return wire::load_big_endian<Integer>(source);
+#endif
 }
 
 /// `word` is not 0.

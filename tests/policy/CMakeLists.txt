@@ -1,7 +1,7 @@
 add_library(overlay_test_flows STATIC flows.cc)
 
 overlay_add_test(connection_table_test
-  SOURCES connection_table_test.cc
+  SOURCES connection_table_test.cc steady_packet_test.cc
   LIBRARIES overlay_policy overlay_test_flows overlay_wire)
 
 overlay_add_test(rule_paths_test

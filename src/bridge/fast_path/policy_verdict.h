@@ -8,6 +8,7 @@
 #include "bridge/fast_path/policy_maps.h"
 #include "bridge/fast_path/receive_maps.h"
 #include "policy/judge.h"
+#include "policy/steady_packet.h"
 #include "policy/unknown_replies.h"
 
 namespace overlay::bridge::bpf {
@@ -119,6 +120,26 @@ inline const PublishedVm* find_published_vm(PolicyBlock& block, const PublishedN
     }
   }
   return nullptr;
+}
+
+/// Returns the frame's first policy::kPlainHeadersSize bytes, or null unless they are contiguous.
+inline const uint8_t* find_plain_headers(const __sk_buff* skb) {
+  const auto* frame = reinterpret_cast<const uint8_t*>(uintptr_t{skb->data});
+  return frame + policy::kPlainHeadersSize <=
+                     reinterpret_cast<const uint8_t*>(uintptr_t{skb->data_end}) &&
+                 skb->vlan_present == 0
+             ? frame
+             : nullptr;
+}
+
+inline bool has_current_entry(const PublishedVm& vm, const policy::ConnectionKey& key,
+                              policy::PhaseSet phases) {
+  auto* table = reinterpret_cast<policy::ConnectionTable*>(find_block(vm.table_block));
+  if (table == nullptr) {
+    return false;
+  }
+  const policy::Ticks now = get_ticks();
+  return is_entry_current(get_first_bucket(*table, key), key, phases, now);
 }
 
 }  // namespace overlay::bridge::bpf
@@ -381,22 +402,108 @@ extern "C" {
   return verdict.is_allowed || steps.get_header().is_audited != 0 ? kRulesAllow : kRulesDeny;
 }
 
-/// For a frame from the guest of `slot_index`, in a network with the directory's `entry`.
-[[gnu::noinline]] int overlay_track_frame(__sk_buff* skb, uint32_t slot_index, uint64_t entry) {
+[[gnu::noinline]] int overlay_track_packet(__sk_buff* skb, PolicyBlock* block, uint64_t vm_mac,
+                                           uint64_t entry) {
   using namespace overlay::bridge::bpf;
-  PolicyBlock* block = find_block(entry >> 24 & 0xffff);
   RuleScratch* work = find_value(rule_work_map, 0);
-  Slot* slot = find_value(slot_map, slot_index);
-  if (block == nullptr || work == nullptr || slot == nullptr) {
+  if (block == nullptr || work == nullptr) {
     return 0;
   }
-  work->vm_mac = slot->mac;
-  SkbSteps steps = {skb, block, *work};
-  if (overlay_load_vm(block, work, entry) != 0 && steps.get_header().is_stateful != 0) {
+  work->vm_mac = vm_mac;
+  if (overlay_load_vm(block, work, entry) != 0) {
+    SkbSteps steps = {skb, block, *work};
     steps.parse_packet();
     track_sent_packet(steps, work->packet);
   }
   return 0;
+}
+
+/// For a frame from the guest of `slot_index`, in a network with the directory's `entry`.
+[[gnu::noinline]] int overlay_track_frame(__sk_buff* skb, uint32_t slot_index, uint64_t entry) {
+  using namespace overlay;
+  using namespace overlay::bridge;
+  using namespace overlay::bridge::bpf;
+  PolicyBlock* block = find_block(entry >> 24 & 0xffff);
+  Slot* slot = find_value(slot_map, slot_index);
+  if (block == nullptr || slot == nullptr) {
+    return 0;
+  }
+  const MacAddress mac = slot->mac;
+  const auto& network = get_block_value<PublishedNetwork>(*block, entry & 0xffffff);
+  const policy::RulesView rules = {block->bytes, network.rules_offset};
+  const PublishedVm* vm = find_published_vm(*block, network, mac);
+  if (vm == nullptr || rules.get_header().is_stateful == 0) {
+    return 0;
+  }
+  if (const uint8_t* frame = find_plain_headers(skb)) {
+    if (const policy::SteadyPacket packet = policy::parse_plain_frame(frame);
+        packet.is_valid() && (!may_open_connection(rules, vm->rules, packet.get_service()) ||
+                              has_current_entry(*vm, packet, get_sender_phases(packet)))) {
+      return 0;
+    }
+  }
+  return overlay_track_packet(skb, block, mac, entry);
+}
+
+/// Counts a frame from another host and returns 1, if policy/steady_packet.h can allow it. It calls
+/// no function of the classifier, because the mitigations of some processors make returns slow.
+[[gnu::noinline]] int overlay_admit_steady(__sk_buff* skb, uint32_t vni, uint64_t entry) {
+  using namespace overlay;
+  using namespace overlay::bridge;
+  using namespace overlay::bridge::bpf;
+  constexpr uint32_t kMaxSteadyTagCount = 4;
+  PolicyBlock* block = find_block(entry >> 24 & 0xffff);
+  const uint8_t* frame = find_plain_headers(skb);
+  if (block == nullptr || frame == nullptr || skb->gso_size != 0) {
+    return 0;
+  }
+  const policy::SteadyPacket packet = policy::parse_plain_frame(frame);
+  const auto& network = get_block_value<PublishedNetwork>(*block, entry & 0xffffff);
+  const PublishedVm* vm =
+      find_published_vm(*block, network, policy::load_field<uint64_t>(frame) >> 16);
+  const datapath::EndpointKey key = {policy::load_field<uint64_t>(frame + 6) >> 16, vni};
+  if (!packet.is_valid() || vm == nullptr) {
+    return 0;
+  }
+  const datapath::ReceiveSource* source = find_value(source_map, key);
+  if (source == nullptr || source->tag_count > kMaxSteadyTagCount) {
+    return 0;
+  }
+  const policy::RulesView rules = {block->bytes, network.rules_offset};
+  const policy::RulesHeader& header = rules.get_header();
+  policy::EndpointRules peer = header.untagged_rules;
+#pragma unroll
+  for (uint32_t index = 0; index < kMaxSteadyTagCount; ++index) {
+    if (index >= source->tag_count) {
+      break;
+    }
+    add_tag_rules(rules, source->tags[index], peer);
+  }
+  if (load_once(source->key.mac) != key.mac || load_once(source->key.vni) != vni) {
+    return 0;
+  }
+  policy::Verdict verdict = match_rules(rules, peer, vm->rules, packet.get_service());
+  if (header.is_stateful != 0) {
+    const policy::PhaseSet phases = policy::get_receiver_phases(verdict.is_allowed);
+    const policy::RuleSet& reverse_rules = find_service_rules(
+        rules, policy::make_service(packet.get_protocol(), packet.get_source_port()));
+    bool needs_entry = true;
+    if (verdict.is_allowed) {
+      needs_entry = packet.get_protocol() != kProtocolTcp &&
+                    may_open_connection(header, vm->rules, reverse_rules);
+    } else {
+      verdict = select_rule(header, vm->rules.as_source, peer.as_destination, reverse_rules);
+    }
+    if (needs_entry && !has_current_entry(*vm, packet.get_receiver_key(), phases)) {
+      return 0;
+    }
+  }
+  if (!verdict.is_allowed) {
+    return 0;
+  }
+  __sync_fetch_and_add(
+      &get_block_value<uint64_t>(*block, network.frame_counts_offset + verdict.rule_index * 8), 1);
+  return 1;
 }
 
 /// Returns the network's entry in the directory, or 0.
@@ -407,7 +514,8 @@ extern "C" {
 /// Returns 0 if the rules deny a decapsulated frame that an uplink's hook has admitted.
 [[gnu::noinline]] int overlay_judge_admitted(__sk_buff* skb, uint32_t vni) {
   using namespace overlay::bridge::bpf;
-  if (find_published_network(vni) == 0) {
+  if (const uint64_t entry = find_published_network(vni);
+      entry == 0 || overlay_admit_steady(skb, vni, entry) != 0) {
     return 1;
   }
   const Addresses addresses = load_addresses(skb);

@@ -6,10 +6,6 @@
 namespace overlay::datapath {
 namespace {
 
-policy::Ticks get_ticks(const Context& context) {
-  return policy::to_ticks(context.now.time_since_epoch().count());
-}
-
 /// Keeps the count of each rule that `policy` has too.
 void replace_policy(EnforcedNetwork& network, const policy::Policy& policy) {
   absl::flat_hash_map<uint32_t, uint64_t> counts_by_id;
@@ -21,6 +17,13 @@ void replace_policy(EnforcedNetwork& network, const policy::Policy& policy) {
     network.frame_counts.push_back(std::exchange(counts_by_id[id], 0));
   }
   network.samples = {};
+  network.tag_cache = {};
+  const policy::RulesHeader& header = policy.get_header();
+  for (uint16_t index = 0; index < header.rule_count; ++index) {
+    network.allowing_rules[index] =
+        (header.allowing_rules[index / 64] >> index % 64 & 1) != 0 ? index : kUnjudged;
+  }
+  network.allowing_rules.back() = header.allows_by_default != 0 ? header.rule_count : kUnjudged;
   network.policy = policy;
 }
 
@@ -48,22 +51,6 @@ void replace_policy(EnforcedNetwork& network, const policy::Policy& policy) {
     }
   }
 }
-
-/// The `Steps` of policy::track_sent_packet(). It only starts to load each entry, so that the cache
-/// misses of a batch overlap.
-struct DeferredSteps : policy::FrameSteps {
-  struct Update {
-    policy::ConnectionKey key;
-    policy::Transitions transitions;
-  };
-
-  void update_connection(const policy::ConnectionKey& key, policy::Transitions transitions) {
-    __builtin_prefetch(&get_entry(*table, hash_key(key), 0));
-    *end++ = {key, transitions};
-  }
-
-  Update* end;
-};
 
 }  // namespace
 
@@ -103,28 +90,14 @@ void RuleEnforcer::reload_table(LocalPort& port) {
   rules.is_tracked &= rules.connections != nullptr;
 }
 
-void RuleEnforcer::track_frames(const LocalPort& port, std::span<const ValidatedFrame> frames) {
-  const PortRules& rules = port.rules;
-  const policy::FrameSteps steps = {rules.network->policy.get_view(), rules.endpoint,
-                                    rules.connections.get(), get_ticks(context_)};
-  std::array<DeferredSteps::Update, kBatchSize> updates;
-  DeferredSteps deferred = {steps, updates.data()};
-  for (const ValidatedFrame& frame : frames) {
-    track_sent_packet(deferred, policy::parse_frame(frame.bytes));
-  }
-  for (const auto& [key, transitions] : std::span(updates.data(), deferred.end)) {
-    steps.update_connection(key, transitions);
-  }
+policy::Ticks RuleEnforcer::get_ticks() const {
+  return policy::to_ticks(context_.now.time_since_epoch().count());
 }
 
-void RuleEnforcer::prefetch_connection(const LocalPort& port, wire::Bytes frame) {
-  const PortRules& rules = port.rules;
-  const policy::Packet packet = policy::parse_frame(frame);
-  const uint64_t hash = hash_key(make_connection_key(packet, /*is_sent=*/false));
-  // Any other frame loads the first entry, because a branch on this would be unpredictable.
-  const uint64_t is_needed = may_open_connection(rules.network->policy.get_view(), rules.endpoint,
-                                                 get_reverse_service(packet));
-  __builtin_prefetch(&get_entry(*rules.connections, hash & -is_needed, 0));
+void RuleEnforcer::track_frame(const PortRules& rules, wire::Bytes frame) const {
+  const policy::FrameSteps steps = {rules.network->policy.get_view(), rules.endpoint,
+                                    rules.connections.get(), get_ticks()};
+  track_sent_packet(steps, policy::parse_frame(frame));
 }
 
 bool RuleEnforcer::admit_frame(const Vm& source, const SenderTags& tags, const Vm& destination,
@@ -134,10 +107,10 @@ bool RuleEnforcer::admit_frame(const Vm& source, const SenderTags& tags, const V
   const policy::RulesHeader& header = network.policy.get_header();
   const policy::Packet packet =
       header.inspects_packets != 0 ? policy::parse_frame(frame) : policy::Packet{};
-  const policy::Verdict verdict = judge_frame(network.policy,
-                                              {network.policy.get_view(), port.rules.endpoint,
-                                               port.rules.connections.get(), get_ticks(context_)},
-                                              source, tags, frame, packet);
+  const policy::Verdict verdict = judge_frame(
+      network.policy,
+      {network.policy.get_view(), port.rules.endpoint, port.rules.connections.get(), get_ticks()},
+      source, tags, frame, packet);
   network.frame_counts[verdict.rule_index] += verdict.has_rule() ? 1 : 0;
   if (verdict.is_allowed) [[likely]] {
     return true;
@@ -162,8 +135,8 @@ bool RuleEnforcer::allows_late_frame(const Vm& source, const SenderTags& tags,
   }
   const policy::EndpointRules endpoint = policy.match_tags(destination.tags);
   const auto table = context_.config.shared_state->connection_tables.find(destination.key);
-  return judge_frame(policy, {policy.get_view(), endpoint, table.get(), get_ticks(context_)},
-                     source, tags, frame, policy::parse_frame(frame))
+  return judge_frame(policy, {policy.get_view(), endpoint, table.get(), get_ticks()}, source, tags,
+                     frame, policy::parse_frame(frame))
       .is_allowed;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "datapath/encapsulation.h"
+#include "datapath/policy/tag_cache.h"
 #include "policy/drop_event.h"
 #include "policy/rule_counts.h"
 
@@ -17,15 +18,42 @@ struct ConnectionTable;
 namespace overlay::datapath {
 
 struct Context;
+struct DecodedPacket;
 struct LocalPort;
 struct Vm;
 
+inline constexpr uint16_t kUnjudged = UINT16_MAX;
+
 /// A network with rules and a local VM.
 struct EnforcedNetwork {
+  /// The rules that the tag `option` of a frame satisfies or, if it is empty, `tags`.
+  [[gnu::always_inline]] const policy::EndpointRules& match_sender(policy::Tags tags,
+                                                                   wire::Bytes option) {
+    // A branch on the format would be unpredictable in a mixed fleet.
+    const uint64_t has_no_option = policy::get_zero_mask(option.size());
+    const std::array<const void*, 2> lists = {tags.data(), option.data()};
+    return tag_cache.match_tags(policy,
+                                {static_cast<const uint8_t*>(lists[has_no_option + 1]),
+                                 option.size() | (tags.size_bytes() & has_no_option)},
+                                has_no_option == 0);
+  }
+  /// Returns false if SenderTags::allowing_rule is kUnjudged.
+  bool count_steady_frame(uint16_t allowing_rule) {
+    if (allowing_rule == kUnjudged) {
+      return false;
+    }
+    ++frame_counts[allowing_rule];
+    return true;
+  }
+
   policy::Policy policy;
   /// By policy::Verdict::rule_index.
   std::vector<uint64_t> frame_counts;
   policy::DropSamples samples = {};
+  /// By the index of the first rule that matches, or policy::kMaxRuleCount for none: the value for
+  /// SenderTags::allowing_rule.
+  std::array<uint16_t, policy::kMaxRuleCount + 1> allowing_rules;
+  TagCache tag_cache;
 };
 
 /// A local VM's part of its network's rules.
@@ -45,6 +73,9 @@ struct SenderTags {
   wire::Bytes option = {};
   /// For a frame that does not identify its VM. All of them must be allowed.
   std::span<const policy::Tags> possible_senders = {};
+  /// The rule by which RuleEnforcer::judge_steady_frames() has allowed the frame. It replaces
+  /// RuleEnforcer::admit_frame(), but has not been counted.
+  uint16_t allowing_rule = kUnjudged;
 };
 
 class RuleEnforcer {
@@ -61,10 +92,11 @@ class RuleEnforcer {
   /// Records the connections that `frames` from the port's guest open or continue. Call it before
   /// they are forwarded, with at most kBatchSize.
   void track_frames(const LocalPort& port, std::span<const ValidatedFrame> frames);
-  /// True if prefetch_connection() can help.
+  /// True if judge_steady_frames() can help.
   bool has_networks() const { return !networks_.empty(); }
-  /// Starts to load what admit_frame() will need for a `frame` to the port, whose VM is tracked.
-  static void prefetch_connection(const LocalPort& port, wire::Bytes frame);
+  /// Sets `allowing_rule` for most frames that admit_frame() would allow without a change of state,
+  /// and otherwise leaves it. It has no other effect, so the frames need not be valid.
+  void judge_steady_frames(std::span<DecodedPacket> batch);
   /// Returns false, after counting the drop, if `frame` must not reach `destination`, whose network
   /// has rules. No guest may be able to write `frame`.
   bool admit_frame(const Vm& source, const SenderTags& tags, const Vm& destination,
@@ -77,6 +109,9 @@ class RuleEnforcer {
   void take_drop_events(std::vector<policy::DropEvent>& events);
 
  private:
+  uint32_t get_ticks() const;
+  void track_frame(const PortRules& rules, wire::Bytes frame) const;
+
   Context& context_;
   /// By VNI.
   std::map<uint32_t, std::weak_ptr<EnforcedNetwork>> networks_;
