@@ -213,7 +213,12 @@ class Judge:
             itertools.chain(*way.list_hosts(sent_ns, arrival_ns)), sent_ns, arrival_ns)
         detail = f", after {delay_ns / 1e6:.0f} ms; meanwhile {format_delays(delays_ns)}"
         if is_late:
-            self._report("P7 delayed", row, destination, detail)
+            due_ns = self._get_due_time_ns(way, sent_ns,
+                                           DELAY_ALLOWANCE_NS + max(delays_ns.values()))
+            self._verdict.counts["late, but due with the environment's delay"] += (
+                arrival_ns <= due_ns)
+            self._report("P7 delayed", row, destination, detail + (
+                ", which explains it" if arrival_ns <= due_ns else ""))
         if is_undisturbed and delay_ns - max(delays_ns.values()) > MIN_ATTRIBUTED_DELAY_NS:
             self._verdict.unexplained_delays.append(
                 (delay_ns - max(delays_ns.values()), sent_ns,
