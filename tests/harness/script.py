@@ -66,6 +66,9 @@ def _run_in_namespaces(download_files):
     with tempfile.TemporaryDirectory(prefix="fleet", ignore_cleanup_errors=True) as directory:
         # Some scripts run overlayd or a guest as another user.
         os.chmod(directory, 0o755)
+        # A tmpfs on the fleet's directory must not hide the downloaded files.
+        fleet_directory = f"{directory}/fleet"
+        os.mkdir(fleet_directory)
         try:
             if download_files:
                 download_files(directory)
@@ -78,7 +81,7 @@ def _run_in_namespaces(download_files):
         status = subprocess.call(
             ["setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--mount", "--pid", "--fork",
              "--kill-child", "--mount-proc", sys.executable, "-B", "-u", *sys.argv],
-            env={**environment, "FLEET_DIRECTORY": directory},
+            env={**environment, "FLEET_DIRECTORY": fleet_directory},
         )
     return {STATUS_OFFSET: 0, STATUS_OFFSET + 1: 1}.get(status, SETUP_FAILED)
 

@@ -14,6 +14,7 @@ NO_INTERRUPT = 1
 FEATURE_VERSION_1 = 1 << 32
 USER_ADDRESS = 1 << 40
 REPLY_SIZE = 20
+DESCRIPTOR = struct.Struct("<QIHH")
 
 
 class Request(enum.IntEnum):
@@ -47,6 +48,7 @@ class VirtioDriver:
         self.ring_size, self.buffer_size, self.is_minimal = ring_size, buffer_size, is_minimal
         self._available_offset, self._used_offset = 16 * ring_size, 20 * ring_size
         self._queue_size = -(-(32 + buffer_size) * ring_size // mmap.PAGESIZE) * mmap.PAGESIZE
+        self._transmit_address = self._get_address(TRANSMIT_QUEUE, 0)
         memory_size = memory_size or 2 * self._queue_size
         self.memory_descriptor = memory_descriptor or os.memfd_create("guest")
         os.ftruncate(self.memory_descriptor, memory_size)
@@ -158,7 +160,7 @@ class VirtioDriver:
 
     def _write_descriptor(self, queue, index, address, size, flags):
         offset = queue * self._queue_size + 16 * index
-        struct.pack_into("<QIHH", self.memory, offset, address, size, flags, 0)
+        DESCRIPTOR.pack_into(self.memory, offset, address, size, flags, 0)
 
     def _publish_position(self, queue, position):
         offset = queue * self._queue_size + self._available_offset
@@ -177,20 +179,21 @@ class VirtioDriver:
     def get_next_buffer_address(self):
         return self._get_address(TRANSMIT_QUEUE, self.positions[TRANSMIT_QUEUE] % self.ring_size)
 
-    def _queue_buffer(self, address, size, flags=0):
-        index = self.positions[TRANSMIT_QUEUE] % self.ring_size
-        self._write_descriptor(TRANSMIT_QUEUE, index, address, size, flags)
-        self.positions[TRANSMIT_QUEUE] += 1
-
     def send_buffer(self, size, flags=0, address=None):
         """Publishes what the caller has written at `address`, or in the next buffer."""
-        self._queue_buffer(address or self.get_next_buffer_address(), size, flags)
-        self.flush_frames()
+        index = self.positions[TRANSMIT_QUEUE] % self.ring_size
+        address = address or self.get_next_buffer_address()
+        self._write_descriptor(TRANSMIT_QUEUE, index, address, size, flags)
+        self.flush_frames(1)
 
     def queue_frame(self, frame):
-        address = self.get_next_buffer_address()
-        self.memory[address + NET_HEADER_SIZE:address + NET_HEADER_SIZE + len(frame)] = frame
-        self._queue_buffer(address, NET_HEADER_SIZE + len(frame))
+        # The rate of a flood depends on this function, so it calls no helpers.
+        index = self.positions[TRANSMIT_QUEUE] % self.ring_size
+        address = self._transmit_address + index * self.buffer_size
+        size = NET_HEADER_SIZE + len(frame)
+        self.memory[address + NET_HEADER_SIZE:address + size] = frame
+        DESCRIPTOR.pack_into(self.memory, self._queue_size + 16 * index, address, size, 0, 0)
+        self.positions[TRANSMIT_QUEUE] += 1
 
     def flush_frames(self, repeat_count=0):
         """Publishes the queued frames, and `repeat_count` further buffers with their old frames."""
