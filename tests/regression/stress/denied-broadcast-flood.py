@@ -8,15 +8,9 @@ deliver all 30 copies.
 """
 import os
 
-from stress_fleet import (
-    IS_CONTROL,
-    FrameStream,
-    TapGuest,
-    VhostGuest,
-    make_vm,
-    run_test,
-    start_broadcast_flood,
-)
+from harness import IS_CONTROL, run_scenario
+from stress_setup import (FrameStream, StressFleet, TapGuest, VhostGuest, make_vm,
+                          start_broadcast_flood)
 
 RECEIVER_COUNT = 30
 BROADCASTS_PER_SECOND = 40_000
@@ -43,9 +37,11 @@ def test_denied_broadcasts(fleet):
     ]
     vms += [make_vm(100 + index, 2, "noisy", tags=tags) for index in range(RECEIVER_COUNT)]
     fleet.apply_inventory(2, [{"name": "quiet", "vni": 1}, noisy_network], vms)
-    sender_host = fleet.add_host(1).start_daemon()
-    receiver_host = fleet.add_host(2).start_daemon()
-    flooding_guest = VhostGuest(3, ring_size=1024).connect_backend(sender_host.get_socket_path(3))
+    sender_host = fleet.start_host(1)
+    receiver_host = fleet.start_host(2)
+    flooding_guest = VhostGuest(3, ring_size=1024).connect_backend(
+        sender_host.get_vm_socket_path(3)
+    )
 
     flood_pid = start_broadcast_flood(flooding_guest, BROADCASTS_PER_SECOND, 64, FLOOD_DURATION_S)
     with FrameStream(TapGuest(1), TapGuest(2), 500, drain_timeout_s=20) as stream:
@@ -53,9 +49,9 @@ def test_denied_broadcasts(fleet):
     print("h2 drop counters:", receiver_host.get_drops())
     has_bug = stream.get_lost_count() > 0 or stream.get_max_delay_ms() > MAX_DELAY_MS
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: beside {BROADCASTS_PER_SECOND} broadcasts/s, the "
+        f"beside {BROADCASTS_PER_SECOND} broadcasts/s, the "
         f"other tenant had {stream.format_summary()}"
     )
 
 
-run_test(test_denied_broadcasts)
+run_scenario(test_denied_broadcasts, StressFleet)

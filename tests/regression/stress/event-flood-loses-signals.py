@@ -10,7 +10,8 @@ import socket
 import subprocess
 import time
 
-from stress_fleet import IS_CONTROL, VhostGuest, make_mac, make_vm, run_test, start_broadcast_flood
+from harness import IS_CONTROL, make_mac, run_scenario
+from stress_setup import StressFleet, VhostGuest, make_vm, start_broadcast_flood
 
 FRAME_COUNT = 300
 OVERSIZE_FRAME_SIZE = 1800
@@ -28,34 +29,32 @@ def test_events(fleet):
             make_vm(4, 2, "noisy"),
         ],
     )
-    host = fleet.add_host(1).start_daemon()
-    fleet.add_host(2).start_daemon()
-    quiet_guest = VhostGuest(1, ring_size=512).connect_backend(host.get_socket_path(1))
-    flooding_guest = VhostGuest(3, ring_size=4096).connect_backend(host.get_socket_path(3))
+    host = fleet.start_host(1)
+    fleet.start_host(2)
+    quiet_guest = VhostGuest(1, ring_size=512).connect_backend(host.get_vm_socket_path(1))
+    flooding_guest = VhostGuest(3, ring_size=4096).connect_backend(host.get_vm_socket_path(3))
     subscription = socket.socket(socket.AF_UNIX)
     subscription.connect(str(host.runtime_directory / "events.sock"))
     events_path = fleet.directory / "events"
     with events_path.open("w") as output:
-        fleet.processes.append(
-            subprocess.Popen(
+        subprocess.Popen(
                 ["grep", "--line-buffered", "-F", '"vm":"v1"'], stdin=subscription, stdout=output
             )
-        )
 
     flood_pid = start_broadcast_flood(
         flooding_guest, 1_000_000, 64 if IS_CONTROL else OVERSIZE_FRAME_SIZE, 3
     )
     for sequence in range(FRAME_COUNT):
-        quiet_guest.send_frame(make_mac(2), sequence, OVERSIZE_FRAME_SIZE)
+        quiet_guest.send_numbered_frame(make_mac(2), sequence, OVERSIZE_FRAME_SIZE)
         time.sleep(0.01)
     os.waitpid(flood_pid, 0)
     time.sleep(3)
     event_count = events_path.read_text().count('"type":"too_big"')
     has_bug = event_count < FRAME_COUNT
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: {event_count} of the quiet tenant's {FRAME_COUNT} "
+        f"{event_count} of the quiet tenant's {FRAME_COUNT} "
         "oversize frames got an event"
     )
 
 
-run_test(test_events)
+run_scenario(test_events, StressFleet)

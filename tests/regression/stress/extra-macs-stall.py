@@ -7,7 +7,8 @@ over.
 """
 import time
 
-from stress_fleet import IS_CONTROL, FrameStream, TapGuest, make_mac, make_vm, run_test
+from harness import IS_CONTROL, make_mac, run_scenario
+from stress_setup import FrameStream, StressFleet, TapGuest, make_vm
 
 VM_COUNT = 128
 EXTRA_MAC_COUNT = 0 if IS_CONTROL else 256
@@ -21,12 +22,12 @@ def test_extra_macs(fleet):
         extra_macs = [make_mac((number << 16) + index).hex(":") for index in range(EXTRA_MAC_COUNT)]
         vms.append(make_vm(number, 3, "containers", "vhost-user", extra_macs=extra_macs))
     fleet.apply_inventory(3, [{"name": "quiet", "vni": 1}, {"name": "containers", "vni": 2}], vms)
-    sender_host = fleet.add_host(1).start_daemon()
-    fleet.add_host(2).start_daemon()
+    sender_host = fleet.start_host(1)
+    fleet.start_host(2)
 
     with FrameStream(TapGuest(1), TapGuest(2), 2000) as stream:
         time.sleep(1)
-        fleet.run_ctl(
+        fleet.run_overlayctl(
             "vm",
             "add",
             "v3",
@@ -41,17 +42,17 @@ def test_extra_macs(fleet):
         )
         time.sleep(1)
     print("other tenant:", stream.format_summary(), "| h1 drop counters:", sender_host.get_drops())
-    exit_status = sender_host.hand_over()
+    exit_status = sender_host.attempt_handover(timeout_s=60)
     if exit_status != 0:
-        print("\n".join(sender_host.log_path.read_text().splitlines()[-3:]))
+        print("\n".join(sender_host.read_log().splitlines()[-3:]))
     has_bug = (
         stream.get_lost_count() > 0 or stream.get_max_delay_ms() > MAX_DELAY_MS or exit_status != 0
     )
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: with {VM_COUNT * EXTRA_MAC_COUNT} extra_macs, one "
+        f"with {VM_COUNT * EXTRA_MAC_COUNT} extra_macs, one "
         f"`vm add` cost another tenant: {stream.format_summary()}; the handover exited "
         f"{exit_status}"
     )
 
 
-run_test(test_extra_macs)
+run_scenario(test_extra_macs, StressFleet)

@@ -6,7 +6,8 @@ another tenant sends from h1 to h2. With --control, the guest sends nothing.
 """
 import time
 
-from stress_fleet import IS_CONTROL, FrameStream, TapGuest, VhostGuest, make_mac, make_vm, run_test
+from harness import IS_CONTROL, make_mac, run_scenario
+from stress_setup import FrameStream, StressFleet, TapGuest, VhostGuest, make_vm
 
 FRAME_COUNT = 0 if IS_CONTROL else 200_000
 MAX_DELAY_MS = 10
@@ -26,15 +27,15 @@ def test_handover(fleet):
     vms = [make_vm(1, 1, "quiet"), make_vm(2, 2, "quiet"), make_vm(3, 3, "other"),
            make_vm(4, 1, "other", "vhost-user")]
     fleet.apply_inventory(3, [{"name": "quiet", "vni": 1}, {"name": "other", "vni": 2}], vms)
-    host = fleet.add_host(1).start_daemon()
-    fleet.add_host(2).start_daemon()
-    fill_hold_pool(VhostGuest(4, 1024).connect_backend(host.get_socket_path(4)))
+    host = fleet.start_host(1)
+    fleet.start_host(2)
+    fill_hold_pool(VhostGuest(4, 1024).connect_backend(host.get_vm_socket_path(4)))
     with FrameStream(TapGuest(1), TapGuest(2), 2000) as stream:
         time.sleep(0.2)
-        assert host.hand_over() == 0, "the handover failed"
+        assert host.attempt_handover(timeout_s=60) == 0, "the handover failed"
         time.sleep(0.2)
     has_bug = stream.get_lost_count() > 0 or stream.get_max_delay_ms() > MAX_DELAY_MS
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: the other tenant had {stream.format_summary()}"
+    return has_bug, f"the other tenant had {stream.format_summary()}"
 
 
-run_test(test_handover)
+run_scenario(test_handover, StressFleet)

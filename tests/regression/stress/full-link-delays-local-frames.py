@@ -8,8 +8,8 @@ With --other-port, v4 sends to h2 instead. With --bulk, v1 sends 1,000 frames/s 
 import sys
 import time
 
-from stress_fleet import (IS_CONTROL, FrameStream, TapGuest, VhostGuest, make_mac, make_vm,
-                          run_test)
+from harness import IS_CONTROL, make_mac, run_scenario
+from stress_setup import FrameStream, StressFleet, TapGuest, VhostGuest, make_vm
 
 # The bug's delay is 1 s. The limit leaves room for a busy machine.
 MAX_DELAY_MS = 250
@@ -21,8 +21,11 @@ def test_full_link(fleet):
            make_vm(4, 1, "tenant")]
     fleet.apply_inventory(2, [{"name": "tenant", "vni": 1}], vms)
     path = fleet.directory / "uplink.sock"
-    fleet.add_host(1, f'[uplink]\ntype = "vhost-user"\nsocket_paths = ["{path}"]\n'
-                   'next_hop_mac = "02:00:00:00:ff:ff"').start_daemon()
+    fleet.start_host(
+        1,
+        f'[uplink]\ntype = "vhost-user"\nsocket_paths = ["{path}"]\n'
+        'next_hop_mac = "02:00:00:00:ff:ff"',
+    )
     driver = VhostGuest(0, ring_size=16).connect_backend(path)
     deadline = time.monotonic() + 2
     while time.monotonic() < deadline:
@@ -38,7 +41,7 @@ def test_full_link(fleet):
                 driver.receive_frames()
             time.sleep(0.01)
     has_bug = stream.get_lost_count() > 0 or stream.get_max_delay_ms() > MAX_DELAY_MS
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: the local VM had {stream.format_summary()}"
+    return has_bug, f"the local VM had {stream.format_summary()}"
 
 
-run_test(test_full_link)
+run_scenario(test_full_link, StressFleet)

@@ -13,24 +13,25 @@ from full_runtime_directory import (
     mount_runtime_directory,
     run_nft,
 )
-from stress_fleet import FrameStream, TapGuest, make_vm, run_test
+from harness import run_scenario
+from stress_setup import FrameStream, StressFleet, TapGuest, make_vm
 
 
 def test_fallback(fleet):
     fleet.start_control_plane()
     vms = [make_vm(1, 1, "tenant"), make_vm(2, 2, "tenant")]
     fleet.apply_inventory(2, NETWORKS, vms)
-    receiver_host, sender_host = fleet.add_host(1), fleet.add_host(2)
+    receiver_host, sender_host = fleet.create_host(1), fleet.create_host(2)
     with mount_runtime_directory(receiver_host):
         receiver_host.start_daemon()
         sender_host.start_daemon()
-        fleet.run_ctl("stage", "switched", "--all", "--wait")
+        fleet.run_overlayctl("stage", "switched", "--all", "--wait")
         with FrameStream(TapGuest(2), TapGuest(1), 300) as stream:
             time.sleep(6)
             fill_runtime_directory(fleet, receiver_host, 2, vms)
             run_nft(GENEVE_FILTER)
             time.sleep(12)
-            print(fleet.run_ctl("status", check=False).stdout)
+            print(fleet.run_overlayctl("status", check=False).stdout)
         print(
             f"h1 error: {receiver_host.get_status().get('error')!r}; "
             f"h2 drops: {sender_host.get_drops()}"
@@ -38,8 +39,8 @@ def test_fallback(fleet):
     has_bug = stream.get_lost_count() != 0
     return (
         has_bug,
-        f"{'BUG' if has_bug else 'OK'}: with only Geneve filtered, {stream.format_summary()}",
+        f"with only Geneve filtered, {stream.format_summary()}",
     )
 
 
-run_test(test_fallback)
+run_scenario(test_fallback, StressFleet)

@@ -15,18 +15,19 @@ from full_runtime_directory import (
     mount_runtime_directory,
     run_nft,
 )
-from stress_fleet import FrameStream, TapGuest, make_vm, run_test, wait_until
+from harness import run_scenario, wait_until
+from stress_setup import FrameStream, StressFleet, TapGuest, make_vm
 
 
 def test_restart(fleet):
     fleet.start_control_plane()
     vms = [make_vm(1, 1, "tenant"), make_vm(2, 2, "tenant")]
     fleet.apply_inventory(2, NETWORKS, vms)
-    receiver_host, sender_host = fleet.add_host(1), fleet.add_host(2)
+    receiver_host, sender_host = fleet.create_host(1), fleet.create_host(2)
     with mount_runtime_directory(receiver_host):
         receiver_host.start_daemon()
         sender_host.start_daemon()
-        fleet.run_ctl("stage", "switched", "--all", "--wait")
+        fleet.run_overlayctl("stage", "switched", "--all", "--wait")
         with FrameStream(TapGuest(2), TapGuest(1), 300) as stream:
             time.sleep(6)
             run_nft(GENEVE_FILTER)
@@ -41,8 +42,8 @@ def test_restart(fleet):
             time.sleep(5)
             early_sequences = set(range(stream.sent_count))
             time.sleep(1)
-            receiver_host.process.terminate()
-            receiver_host.process.wait()
+            receiver_host.daemon.terminate()
+            receiver_host.daemon.wait()
             receiver_host.start_daemon()
             time.sleep(4)
     sequences = [sequence for sequence, _ in stream.received]
@@ -50,9 +51,9 @@ def test_restart(fleet):
     lost_count = len(early_sequences - set(sequences))
     has_bug = sequences != sorted(set(sequences)) or lost_count != 0
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: {repeated_count} of {stream.sent_count} frames were "
+        f"{repeated_count} of {stream.sent_count} frames were "
         f"delivered twice, and {lost_count} were lost before the restart"
     )
 
 
-run_test(test_restart)
+run_scenario(test_restart, StressFleet)

@@ -3,7 +3,8 @@ import contextlib
 import subprocess
 import time
 
-from stress_fleet import IS_CONTROL, make_vm
+from harness import IS_CONTROL
+from stress_setup import make_vm
 
 NETWORKS = [{"name": "tenant", "vni": 1}]
 GENEVE_FILTER = (

@@ -8,7 +8,8 @@ import os
 import statistics
 import time
 
-from stress_fleet import IS_CONTROL, FrameStream, TapGuest, VhostGuest, make_vm, run_test
+from harness import IS_CONTROL, run_scenario
+from stress_setup import FrameStream, StressFleet, TapGuest, VhostGuest, make_vm
 
 RECEIVER_COUNT = 100
 DENIED_TAG = 1
@@ -44,9 +45,9 @@ def test_flood(fleet):
     rules = [{"destination_tag": DENIED_TAG, "action": "deny"}]
     fleet.apply_inventory(
         2, [{"name": "quiet", "vni": 1}, {"name": "noisy", "vni": 2, "rules": rules}], vms)
-    host = fleet.add_host(1).start_daemon()
-    receiver_host = fleet.add_host(2).start_daemon()
-    guest = VhostGuest(3, ring_size=RING_SIZE).connect_backend(host.get_socket_path(3))
+    host = fleet.start_host(1)
+    receiver_host = fleet.start_host(2)
+    guest = VhostGuest(3, ring_size=RING_SIZE).connect_backend(host.get_vm_socket_path(3))
     if (pid := os.fork()) == 0:
         send_flood(guest)
         os._exit(0)
@@ -55,7 +56,7 @@ def test_flood(fleet):
     median_delay_ms = 1000 * statistics.median(delay for _, delay in stream.received)
     print("h2 drop counters:", receiver_host.get_drops())
     has_bug = stream.get_lost_count() > 0 or median_delay_ms > MAX_MEDIAN_DELAY_MS
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: the other tenant had {stream.format_summary()}"
+    return has_bug, f"the other tenant had {stream.format_summary()}"
 
 
-run_test(test_flood)
+run_scenario(test_flood, StressFleet)

@@ -9,7 +9,8 @@ import os
 import signal
 import time
 
-from stress_fleet import IS_CONTROL, FrameStream, TapGuest, VhostGuest, make_mac, make_vm, run_test
+from harness import IS_CONTROL, make_mac, run_scenario
+from stress_setup import FrameStream, StressFleet, TapGuest, VhostGuest, make_vm
 
 WORKER_COUNT = 8
 FRAMES_PER_SECOND = 0 if IS_CONTROL else 100_000
@@ -35,10 +36,11 @@ def test_handover(fleet):
     vms = [make_vm(1, 1, "quiet"), make_vm(2, 2, "quiet"), make_vm(3, 3, "other")]
     vms += [make_vm(number, 1, "other", "vhost-user") for number in numbers]
     fleet.apply_inventory(3, [{"name": "quiet", "vni": 1}, {"name": "other", "vni": 2}], vms)
-    host = fleet.add_host(1, f"workers = {WORKER_COUNT}\nhold_capacity_mib = 64").start_daemon()
-    fleet.add_host(2).start_daemon()
+    host = fleet.start_host(1, f"workers = {WORKER_COUNT}\nhold_capacity_mib = 64")
+    fleet.start_host(2)
     guests = [
-        VhostGuest(number, 1024).connect_backend(host.get_socket_path(number)) for number in numbers
+        VhostGuest(number, 1024).connect_backend(host.get_vm_socket_path(number))
+        for number in numbers
     ]
     if (sender_pid := os.fork()) == 0:
         send_frames(guests)
@@ -46,22 +48,22 @@ def test_handover(fleet):
     time.sleep(5)
     with FrameStream(TapGuest(1), TapGuest(2), 10_000) as stream:
         time.sleep(1)
-        exit_status = host.hand_over()
+        exit_status = host.attempt_handover(timeout_s=60)
         time.sleep(1)
     os.kill(sender_pid, signal.SIGKILL)
     print(
         *(
             line
-            for line in host.log_path.read_text().splitlines()
+            for line in host.read_log().splitlines()
             if "paused" in line or "aborted the" in line
         ),
         sep="\n",
     )
     has_bug = stream.get_lost_count() > 0
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: the handover exited {exit_status}, and the other "
+        f"the handover exited {exit_status}, and the other "
         f"tenant had {stream.format_summary()}"
     )
 
 
-run_test(test_handover)
+run_scenario(test_handover, StressFleet)

@@ -7,7 +7,8 @@ A client sends 256 MiB without a line feed to overlayd's metrics_address and to 
 import socket
 import time
 
-from stress_fleet import IS_CONTROL, make_vm, read_memory_mib, run_test
+from harness import IS_CONTROL, run_scenario
+from stress_setup import StressFleet, make_vm, read_memory_mib
 
 INPUT_SIZE_MIB = 256
 MAX_GROWTH_MIB = 64
@@ -37,15 +38,15 @@ def measure_growth_mib(process, port):
 def test_http_line(fleet):
     fleet.start_control_plane()
     fleet.apply_inventory(1, [{"name": "tenant", "vni": 1}], [make_vm(1, 1, "tenant")])
-    host = fleet.add_host(1, 'metrics_address = "127.0.0.1:9100"').start_daemon()
-    daemon_growth_mib = measure_growth_mib(host.process, 9100)
+    host = fleet.start_host(1, 'metrics_address = "127.0.0.1:9100"')
+    daemon_growth_mib = measure_growth_mib(host.daemon, 9100)
     controller_growth_mib = measure_growth_mib(fleet.controllers[0], 7480)
     has_bug = max(daemon_growth_mib, controller_growth_mib) > MAX_GROWTH_MIB
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: a client without credentials raised the peak memory "
+        f"a client without credentials raised the peak memory "
         f"of overlayd by {daemon_growth_mib:.0f} MiB and of overlay-controller by "
         f"{controller_growth_mib:.0f} MiB"
     )
 
 
-run_test(test_http_line)
+run_scenario(test_http_line, StressFleet)

@@ -11,8 +11,8 @@ import struct
 import sys
 import time
 
-from stress_fleet import (IS_CONTROL, FrameStream, TapGuest, VhostGuest, make_host, make_mac,
-                          make_vm, run_test)
+from harness import IS_CONTROL, format_inventory, make_mac, run_scenario
+from stress_setup import FrameStream, StressFleet, TapGuest, VhostGuest, make_host, make_vm
 
 FLOOD_HOST_NUMBERS = range(3, 7)
 FLOOD_DURATION_S = 5
@@ -78,15 +78,20 @@ def test_flood(fleet):
     is_flood_unmanaged = "--unmanaged-flood" in sys.argv
     unmanaged_numbers = [*(FLOOD_HOST_NUMBERS if is_flood_unmanaged else []),
                          *([1] if "--unmanaged-sender" in sys.argv else [])]
-    fleet.run_ctl("apply", fleet.write_inventory(
-        [{**make_host(number), "managed": number not in unmanaged_numbers}
-         for number in range(1, 7)],
-        [{"name": "quiet", "vni": 1}, {"name": "noisy", "vni": 2}], vms))
-    hosts = {number: fleet.add_host(number).start_daemon() for number in range(1, 7)
+    fleet.apply_text(
+        format_inventory(
+            [
+                {**make_host(number), "managed": number not in unmanaged_numbers}
+                for number in range(1, 7)
+            ],
+            [{"name": "quiet", "vni": 1}, {"name": "noisy", "vni": 2}], vms,
+        )
+    )
+    hosts = {number: fleet.start_host(number) for number in range(1, 7)
              if number not in unmanaged_numbers}
     guests = [UnmanagedGuest(number, 2) if is_flood_unmanaged else
               VhostGuest(number, ring_size=1024).connect_backend(
-                  hosts[number].get_socket_path(number)) for number in FLOOD_HOST_NUMBERS]
+                  hosts[number].get_vm_socket_path(number)) for number in FLOOD_HOST_NUMBERS]
     time.sleep(1)
     sender = UnmanagedGuest(1, 1) if 1 in unmanaged_numbers else TapGuest(1)
     with FrameStream(sender, TapGuest(2), 500) as stream:
@@ -94,7 +99,7 @@ def test_flood(fleet):
             os.waitpid(pid, 0)
     print("h2 drop counters:", hosts[2].get_drops())
     has_bug = stream.get_lost_count() > 0
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: the other tenant had {stream.format_summary()}"
+    return has_bug, f"the other tenant had {stream.format_summary()}"
 
 
-run_test(test_flood)
+run_scenario(test_flood, StressFleet)

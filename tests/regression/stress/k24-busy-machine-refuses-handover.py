@@ -8,7 +8,8 @@ import os
 import subprocess
 import time
 
-from stress_fleet import IS_CONTROL, make_vm, run_test
+from harness import IS_CONTROL, run_scenario
+from stress_setup import StressFleet, make_vm
 
 BUSY_LOOP_COUNT = 4
 
@@ -18,16 +19,16 @@ def test_handover(fleet):
     vms = [make_vm(number, 1 if number <= 35 else 2, "red", "vhost-user")
            for number in range(1, 5001)]
     fleet.apply_inventory(2, [{"name": "red", "vni": 1}], vms)
-    host = fleet.add_host(1).start_daemon()
+    host = fleet.start_host(1)
     pinning = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
     for _ in range(0 if IS_CONTROL else BUSY_LOOP_COUNT):
         subprocess.Popen([*pinning, "timeout", "55", "sh", "-c", "while :; do :; done"])
     start_time = time.monotonic()
     wrapper = [] if IS_CONTROL else [*pinning, "nice", "-n", "19"]
-    status = host.hand_over(wrapper=wrapper, timeout_s=55)
-    print(host.log_path.read_text()[-1000:])
-    return status != 0, (f"{'BUG' if status else 'OK'}: the handover exited with {status} after "
+    status = host.attempt_handover(wrapper=wrapper, timeout_s=55)
+    print(host.read_log()[-1000:])
+    return status != 0, (f"the handover exited with {status} after "
                          f"{time.monotonic() - start_time:.1f} s")
 
 
-run_test(test_handover)
+run_scenario(test_handover, StressFleet)

@@ -9,16 +9,9 @@ paused.
 import os
 import time
 
-from stress_fleet import (
-    IS_CONTROL,
-    FrameStream,
-    TapGuest,
-    VhostGuest,
-    make_vm,
-    read_memory_mib,
-    run_test,
-    start_broadcast_flood,
-)
+from harness import IS_CONTROL, run_scenario
+from stress_setup import (FrameStream, StressFleet, TapGuest, VhostGuest, make_vm, read_memory_mib,
+                          start_broadcast_flood)
 
 RECEIVER_COUNT = 30
 BROADCASTS_PER_SECOND = 200_000
@@ -33,12 +26,14 @@ def test_large_broadcasts(fleet):
     vms = [make_vm(1, 1, "quiet"), make_vm(2, 2, "quiet"), make_vm(3, 1, "noisy", "vhost-user")]
     vms += [make_vm(100 + index, 2, "noisy") for index in range(RECEIVER_COUNT)]
     fleet.apply_inventory(2, [{"name": "quiet", "vni": 1}, {"name": "noisy", "vni": 2}], vms)
-    sender_host = fleet.add_host(1).start_daemon()
-    receiver_host = fleet.add_host(2).start_daemon()
-    flooding_guest = VhostGuest(3, ring_size=1024).connect_backend(sender_host.get_socket_path(3))
+    sender_host = fleet.start_host(1)
+    receiver_host = fleet.start_host(2)
+    flooding_guest = VhostGuest(3, ring_size=1024).connect_backend(
+        sender_host.get_vm_socket_path(3)
+    )
 
     time.sleep(3)
-    initial_mib = read_memory_mib(receiver_host.process)
+    initial_mib = read_memory_mib(receiver_host.daemon)
     with FrameStream(TapGuest(1), TapGuest(2), 500) as stream:
         for _ in range(FLOOD_COUNT):
             os.waitpid(
@@ -48,13 +43,13 @@ def test_large_broadcasts(fleet):
                 0,
             )
             time.sleep(2)
-    growth_mib = read_memory_mib(receiver_host.process, "VmHWM") - initial_mib
+    growth_mib = read_memory_mib(receiver_host.daemon, "VmHWM") - initial_mib
     print("h2 drop counters:", receiver_host.get_drops())
     has_bug = stream.get_lost_count() > 0 or growth_mib > MAX_GROWTH_MIB
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: the one worker of h2 used {growth_mib:.0f} MiB more, "
+        f"the one worker of h2 used {growth_mib:.0f} MiB more, "
         f"and the other tenant had {stream.format_summary()}"
     )
 
 
-run_test(test_large_broadcasts)
+run_scenario(test_large_broadcasts, StressFleet)

@@ -7,7 +7,8 @@ to h2. With --remove, h1 loses that VM, and with it the network.
 import sys
 import time
 
-from stress_fleet import IS_CONTROL, FrameStream, TapGuest, make_mac, make_vm, run_test
+from harness import IS_CONTROL, make_mac, run_scenario
+from stress_setup import FrameStream, StressFleet, TapGuest, make_vm
 
 VM_COUNT = 10 if IS_CONTROL else 100_000
 HOST_COUNT = 500
@@ -21,19 +22,19 @@ def test_update(fleet):
             for index in range(VM_COUNT)]
     networks = [{"name": "quiet", "vni": 1}, {"name": "large", "vni": 2}]
     fleet.apply_inventory(HOST_COUNT, networks, vms)
-    fleet.add_host(1).start_daemon()
-    fleet.add_host(2).start_daemon()
+    fleet.start_host(1)
+    fleet.start_host(2)
     command = ["vm", "add", "v3", "--network", "large", "--host", "h1", "--mac",
                make_mac(3).hex(":")]
     if "--remove" in sys.argv:
-        fleet.run_ctl(*command, "--wait", "--skip-absent")
+        fleet.run_overlayctl(*command, "--wait", "--skip-absent")
         command = ["vm", "remove", "v3"]
     with FrameStream(TapGuest(1), TapGuest(2), 2000) as stream:
         time.sleep(0.5)
-        fleet.run_ctl(*command, "--wait", "--skip-absent")
+        fleet.run_overlayctl(*command, "--wait", "--skip-absent")
         time.sleep(0.5)
     has_bug = stream.get_lost_count() > 0 or stream.get_max_delay_ms() > MAX_DELAY_MS
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: the other tenant had {stream.format_summary()}"
+    return has_bug, f"the other tenant had {stream.format_summary()}"
 
 
-run_test(test_update)
+run_scenario(test_update, StressFleet)

@@ -4,7 +4,8 @@
 h1 shares a network with 249,000 VMs (1,000 with --control), which is within the inventory's limits.
 """
 
-from stress_fleet import IS_CONTROL, make_vm, run_test
+from harness import IS_CONTROL, run_scenario
+from stress_setup import StressFleet, make_vm
 
 VM_COUNT = 1000 if IS_CONTROL else 249_000
 HOST_COUNT = 1000
@@ -17,13 +18,13 @@ def test_handover(fleet):
         for index in range(VM_COUNT)
     ]
     fleet.apply_inventory(HOST_COUNT, [{"name": "tenant", "vni": 1}], vms)
-    host = fleet.add_host(1, "workers = 8").start_daemon()
-    exit_status = host.hand_over()
-    print("\n".join(host.log_path.read_text().splitlines()[-4:]))
+    host = fleet.start_host(1, "workers = 8")
+    exit_status = host.attempt_handover(timeout_s=60)
+    print("\n".join(host.read_log().splitlines()[-4:]))
     return exit_status != 0, (
-        f"{'BUG' if exit_status else 'OK'}: with {VM_COUNT} VMs in the tables and "
+        f"with {VM_COUNT} VMs in the tables and "
         f"8 workers, the handover exited {exit_status}"
     )
 
 
-run_test(test_handover)
+run_scenario(test_handover, StressFleet)

@@ -7,15 +7,8 @@ is paused for 1.2 s (not with --control). The frames wait in the guests' rings, 
 import signal
 import time
 
-from stress_fleet import (
-    BROADCAST_MAC,
-    IS_CONTROL,
-    SetupError,
-    TapGuest,
-    VhostGuest,
-    make_vm,
-    run_test,
-)
+from harness import IS_CONTROL, SetupError, run_scenario
+from stress_setup import BROADCAST_MAC, StressFleet, TapGuest, VhostGuest, make_vm
 
 BROADCAST_LIMIT_FPS = 100
 RATE_LIMIT_MBIT = 10
@@ -37,22 +30,22 @@ def test_compliant_guests(fleet):
             make_vm(4, 2, "second"),
         ],
     )
-    host = fleet.add_host(1).start_daemon()
-    fleet.add_host(2).start_daemon()
+    host = fleet.start_host(1)
+    fleet.start_host(2)
     broadcast_sender, unicast_sender = (
-        VhostGuest(number, ring_size=1024).connect_backend(host.get_socket_path(number))
+        VhostGuest(number, ring_size=1024).connect_backend(host.get_vm_socket_path(number))
         for number in (1, 3)
     )
     broadcast_receiver, unicast_receiver = TapGuest(2), TapGuest(4)
 
     for tick in range(TICK_COUNT):
         if not IS_CONTROL and tick in (PAUSE_TICKS.start, PAUSE_TICKS.stop):
-            host.process.send_signal(signal.SIGSTOP if tick in PAUSE_TICKS else signal.SIGCONT)
+            host.daemon.send_signal(signal.SIGSTOP if tick in PAUSE_TICKS else signal.SIGCONT)
         if unicast_sender.count_free_buffers() == 0:
             raise SetupError("the transmit ring is full")
-        unicast_sender.send_frame(unicast_receiver.mac, tick, 1250)
+        unicast_sender.send_numbered_frame(unicast_receiver.mac, tick, 1250)
         if tick % TICKS_PER_BROADCAST == 0:
-            broadcast_sender.send_frame(BROADCAST_MAC, tick)
+            broadcast_sender.send_numbered_frame(BROADCAST_MAC, tick)
         # A relative sleep never catches up, so the rate stays below half of the limit.
         time.sleep(TICK_S)
     time.sleep(3)
@@ -62,10 +55,10 @@ def test_compliant_guests(fleet):
     lost_unicast_count = TICK_COUNT - len(unicast_receiver.receive_frames())
     has_bug = lost_broadcast_count + lost_unicast_count > 0
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: guests at half of their limits lost "
+        f"guests at half of their limits lost "
         f"{lost_broadcast_count} of {broadcast_count} broadcasts and {lost_unicast_count} of "
         f"{TICK_COUNT} unicast frames; drop counters: {host.get_drops()}"
     )
 
 
-run_test(test_compliant_guests)
+run_scenario(test_compliant_guests, StressFleet)

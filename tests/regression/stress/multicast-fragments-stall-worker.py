@@ -9,8 +9,8 @@ import statistics
 import struct
 import time
 
-from stress_fleet import (IS_CONTROL, FrameStream, TapGuest, VhostGuest, make_mac, make_vm,
-                          run_test)
+from harness import IS_CONTROL, make_mac, run_scenario
+from stress_setup import FrameStream, StressFleet, TapGuest, VhostGuest, make_vm
 
 RECEIVER_COUNT = 100
 FRAGMENT_COUNT = 512
@@ -46,9 +46,9 @@ def test_flood(fleet):
     vms += [make_vm(100 + index, 1, "noisy")
             for index in range(RECEIVER_COUNT)]
     fleet.apply_inventory(2, [{"name": "quiet", "vni": 1}, {"name": "noisy", "vni": 2}], vms)
-    host = fleet.add_host(1).start_daemon()
-    fleet.add_host(2).start_daemon()
-    guest = VhostGuest(3, ring_size=RING_SIZE).connect_backend(host.get_socket_path(3))
+    host = fleet.start_host(1)
+    fleet.start_host(2)
+    guest = VhostGuest(3, ring_size=RING_SIZE).connect_backend(host.get_vm_socket_path(3))
     if (pid := os.fork()) == 0:
         send_flood(guest)
         os._exit(0)
@@ -56,7 +56,7 @@ def test_flood(fleet):
         os.waitpid(pid, 0)
     median_delay_ms = 1000 * statistics.median(delay for _, delay in stream.received)
     has_bug = median_delay_ms > MAX_MEDIAN_DELAY_MS
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: the other tenant had {stream.format_summary()}"
+    return has_bug, f"the other tenant had {stream.format_summary()}"
 
 
-run_test(test_flood)
+run_scenario(test_flood, StressFleet)

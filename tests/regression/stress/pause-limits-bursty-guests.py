@@ -7,7 +7,8 @@ capacity. h2 is stopped for 800 ms. With --control, it is not stopped.
 import signal
 import time
 
-from stress_fleet import IS_CONTROL, SetupError, VhostGuest, make_mac, make_vm, run_test
+from harness import IS_CONTROL, SetupError, make_mac, run_scenario
+from stress_setup import StressFleet, VhostGuest, make_vm
 
 GUEST_COUNT = 16
 BURST_FRAME_COUNT = 512
@@ -29,8 +30,8 @@ def test_pause(fleet):
     vms = [make_vm(number, 1, "tenant", "vhost-user") for number in numbers]
     vms.append(make_vm(RECEIVER_NUMBER, 2, "tenant"))
     fleet.apply_inventory(2, [{"name": "tenant", "vni": 1}], vms)
-    sender, receiver = (fleet.add_host(number).start_daemon() for number in (1, 2))
-    guests = [VhostGuest(number, ring_size=1024).connect_backend(sender.get_socket_path(number))
+    sender, receiver = (fleet.start_host(number) for number in (1, 2))
+    guests = [VhostGuest(number, ring_size=1024).connect_backend(sender.get_vm_socket_path(number))
               for number in numbers]
     for guest in guests:
         for _ in range(guest.ring_size):
@@ -42,7 +43,7 @@ def test_pause(fleet):
     step_s = BURST_INTERVAL_S / GUEST_COUNT
     for step in range(int(DURATION_S / step_s)):
         if signals and step * step_s >= signals[0][0]:
-            receiver.process.send_signal(signals.pop(0)[1])
+            receiver.daemon.send_signal(signals.pop(0)[1])
         guest = guests[step % GUEST_COUNT]
         guest.flush_frames(min(BURST_FRAME_COUNT, guest.count_free_buffers()))
         time.sleep(step_s)
@@ -55,7 +56,7 @@ def test_pause(fleet):
     if "drop_receive_socket" in receiver.get_drops():
         raise SetupError("the backlog did not fit into h2's socket")
     has_bug = lost_count > 0
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: {lost_count} of {sent_count} frames lost"
+    return has_bug, f"{lost_count} of {sent_count} frames lost"
 
 
-run_test(test_pause)
+run_scenario(test_pause, StressFleet)

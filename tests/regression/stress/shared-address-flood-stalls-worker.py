@@ -8,8 +8,8 @@ import os
 import statistics
 import time
 
-from stress_fleet import (IS_CONTROL, FrameStream, TapGuest, VhostGuest, make_mac, make_vm,
-                          run_test)
+from harness import IS_CONTROL, make_mac, run_scenario
+from stress_setup import FrameStream, StressFleet, TapGuest, VhostGuest, make_vm
 
 RECEIVER_COUNT = 300
 SHARED_MAC = bytes.fromhex("00005e000101")
@@ -41,9 +41,9 @@ def test_flood(fleet):
     vms += [make_vm(100 + index, 1, "noisy", extra_macs=[SHARED_MAC.hex(":")])
             for index in range(RECEIVER_COUNT)]
     fleet.apply_inventory(2, [{"name": "quiet", "vni": 1}, {"name": "noisy", "vni": 2}], vms)
-    host = fleet.add_host(1).start_daemon()
-    fleet.add_host(2).start_daemon()
-    guest = VhostGuest(3, ring_size=RING_SIZE).connect_backend(host.get_socket_path(3))
+    host = fleet.start_host(1)
+    fleet.start_host(2)
+    guest = VhostGuest(3, ring_size=RING_SIZE).connect_backend(host.get_vm_socket_path(3))
     if (pid := os.fork()) == 0:
         send_flood(guest)
         os._exit(0)
@@ -51,7 +51,7 @@ def test_flood(fleet):
         os.waitpid(pid, 0)
     median_delay_ms = 1000 * statistics.median(delay for _, delay in stream.received)
     has_bug = median_delay_ms > MAX_MEDIAN_DELAY_MS
-    return has_bug, f"{'BUG' if has_bug else 'OK'}: the other tenant had {stream.format_summary()}"
+    return has_bug, f"the other tenant had {stream.format_summary()}"
 
 
-run_test(test_flood)
+run_scenario(test_flood, StressFleet)

@@ -7,7 +7,8 @@ on h1 keeps its ring full. With --control, the link carries 100 Mbit/s.
 import collections
 import time
 
-from stress_fleet import IS_CONTROL, TapGuest, VhostGuest, make_vm, run_test
+from harness import IS_CONTROL, run_scenario
+from stress_setup import StressFleet, TapGuest, VhostGuest, make_vm
 
 FRAME_SIZE = 1400
 LINK_FRAMES_PER_SECOND = 8500 if IS_CONTROL else 1700
@@ -37,13 +38,17 @@ def test_slow_link(fleet):
     hosts, drivers = [], []
     for number in (1, 2):
         path = fleet.directory / f"uplink{number}.sock"
-        hosts.append(fleet.add_host(
-            number, f'[uplink]\ntype = "vhost-user"\n'
-            f'socket_paths = ["{path}"]\nmac = "02:00:00:00:ff:0{number}"\n'
-            f'next_hop_mac = "02:00:00:00:ff:0{3 - number}"').start_daemon())
+        hosts.append(
+            fleet.start_host(
+                number,
+                f'[uplink]\ntype = "vhost-user"\n'
+                f'socket_paths = ["{path}"]\nmac = "02:00:00:00:ff:0{number}"\n'
+                f'next_hop_mac = "02:00:00:00:ff:0{3 - number}"',
+            )
+        )
         drivers.append(VhostGuest(0, LINK_RING_SIZE if number == 1 else 1024)
                        .connect_backend(path))
-    sender = VhostGuest(1, 256).connect_backend(hosts[0].get_socket_path(1))
+    sender = VhostGuest(1, 256).connect_backend(hosts[0].get_vm_socket_path(1))
     receiver = TapGuest(2)
     sent_count, received = 0, collections.Counter()
     start_time = link_free_time = progress_time = time.monotonic()
@@ -64,8 +69,8 @@ def test_slow_link(fleet):
         time.sleep(0.001)
     print("drop counters:", [host.get_drops() for host in hosts])
     lost_count = sent_count - len(received)
-    return lost_count > 0, (f"{'BUG' if lost_count else 'OK'}: {lost_count} of {sent_count} lost, "
+    return lost_count > 0, (f"{lost_count} of {sent_count} lost, "
                             f"{received.total() - len(received)} repeated")
 
 
-run_test(test_slow_link)
+run_scenario(test_slow_link, StressFleet)

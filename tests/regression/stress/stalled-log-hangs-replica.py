@@ -11,7 +11,8 @@ import signal
 import subprocess
 import time
 
-from stress_fleet import IS_CONTROL, make_mac, make_vm, run_test
+from harness import IS_CONTROL, make_mac, run_scenario
+from stress_setup import StressFleet, make_vm
 
 PIPE_SIZE = 4096  # The default of 64 KiB only takes more edits to fill.
 MAX_EDIT_COUNT = 120
@@ -19,12 +20,11 @@ WAIT_TIMEOUT_S = 40
 
 
 def test_stalled_log(fleet):
-    pipe_path = fleet.directory / "controller-0.log"
+    pipe_path = fleet.underlay.get_log_path("controller")
     os.mkfifo(pipe_path)
     pipe_descriptor = os.open(pipe_path, os.O_RDWR)
     fcntl.fcntl(pipe_descriptor, fcntl.F_SETPIPE_SZ, PIPE_SIZE)
     log_reader = subprocess.Popen(["cat"], stdin=pipe_descriptor, stdout=subprocess.DEVNULL)
-    fleet.processes.append(log_reader)
     try:
         fleet.start_control_plane(controller_count=2)
     finally:
@@ -33,14 +33,14 @@ def test_stalled_log(fleet):
     # The host knows both replicas, and joins replica 0 because replica 1 is down.
     fleet.controllers[1].terminate()
     fleet.controllers[1].wait()
-    host = fleet.add_host(1).start_daemon()
-    fleet.start_controller(1)
-    fleet.run_ctl("--controller", fleet.endpoints[1], "wait")
+    host = fleet.start_host(1)
+    fleet.start_controller(1, waits=False)
+    fleet.run_overlayctl("--controller", fleet.endpoints[1], "wait")
 
     if not IS_CONTROL:
         log_reader.send_signal(signal.SIGSTOP)
     for index in range(MAX_EDIT_COUNT):
-        result = fleet.run_ctl(
+        result = fleet.run_overlayctl(
             "--controller",
             fleet.endpoints[0],
             "--timeout",
@@ -57,7 +57,7 @@ def test_stalled_log(fleet):
             break
 
     start_time = time.monotonic()
-    result = fleet.run_ctl(
+    result = fleet.run_overlayctl(
         "--controller",
         fleet.endpoints[1],
         "--timeout",
@@ -75,14 +75,14 @@ def test_stalled_log(fleet):
         check=False,
     )
     print(result.stderr, end="")
-    has_port = host.get_socket_path(2).exists()
-    join_count = host.log_path.read_text().count("joined controller")
+    has_port = host.get_vm_socket_path(2).exists()
+    join_count = host.read_log().count("joined controller")
     has_bug = result.returncode != 0 or not has_port
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: `vm add --wait` through the healthy replica exited "
+        f"`vm add --wait` through the healthy replica exited "
         f"{result.returncode} after {time.monotonic() - start_time:.1f} s; port created: "
         f"{has_port}; the host changed its replica {join_count - 1} times"
     )
 
 
-run_test(test_stalled_log)
+run_scenario(test_stalled_log, StressFleet)

@@ -7,15 +7,9 @@ sends 100,000 broadcasts a second while another tenant sends from h1 to h2. With
 """
 import os
 
-from stress_fleet import (
-    IS_CONTROL,
-    FrameStream,
-    TapGuest,
-    VhostGuest,
-    make_vm,
-    run_test,
-    start_broadcast_flood,
-)
+from harness import IS_CONTROL, run_scenario
+from stress_setup import (FrameStream, StressFleet, TapGuest, VhostGuest, make_vm,
+                          start_broadcast_flood)
 
 RECEIVER_COUNT = 200
 BROADCASTS_PER_SECOND = 100_000
@@ -31,9 +25,11 @@ def test_stopped_guests(fleet):
         for index in range(RECEIVER_COUNT)
     ]
     fleet.apply_inventory(2, [{"name": "quiet", "vni": 1}, {"name": "noisy", "vni": 2}], vms)
-    sender_host = fleet.add_host(1).start_daemon()
-    receiver_host = fleet.add_host(2).start_daemon()
-    flooding_guest = VhostGuest(3, ring_size=1024).connect_backend(sender_host.get_socket_path(3))
+    sender_host = fleet.start_host(1)
+    receiver_host = fleet.start_host(2)
+    flooding_guest = VhostGuest(3, ring_size=1024).connect_backend(
+        sender_host.get_vm_socket_path(3)
+    )
 
     flood_pid = start_broadcast_flood(flooding_guest, BROADCASTS_PER_SECOND, 64, FLOOD_DURATION_S)
     with FrameStream(TapGuest(1), TapGuest(2), 500, drain_timeout_s=20) as stream:
@@ -41,9 +37,9 @@ def test_stopped_guests(fleet):
     print("drop counters: h1", sender_host.get_drops(), "h2", receiver_host.get_drops())
     has_bug = stream.get_lost_count() > 0 or stream.get_max_delay_ms() > MAX_DELAY_MS
     return has_bug, (
-        f"{'BUG' if has_bug else 'OK'}: beside {BROADCASTS_PER_SECOND} broadcasts/s, the "
+        f"beside {BROADCASTS_PER_SECOND} broadcasts/s, the "
         f"other tenant had {stream.format_summary()}"
     )
 
 
-run_test(test_stopped_guests)
+run_scenario(test_stopped_guests, StressFleet)

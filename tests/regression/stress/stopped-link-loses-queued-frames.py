@@ -7,7 +7,8 @@ stops three times for 1.5 s, under bursts of 32 frames every 5 ms. With --contro
 """
 import time
 
-from stress_fleet import IS_CONTROL, TapGuest, VhostGuest, make_vm, run_test
+from harness import IS_CONTROL, run_scenario
+from stress_setup import StressFleet, TapGuest, VhostGuest, make_vm
 
 STOP_DURATION = 0.7 if IS_CONTROL else 1.5
 BURST_FRAME_COUNT = 32
@@ -29,12 +30,16 @@ def test_stopped_link(fleet):
     hosts, drivers = [], []
     for number in (1, 2):
         path = fleet.directory / f"uplink{number}.sock"
-        hosts.append(fleet.add_host(
-            number, f'[uplink]\ntype = "vhost-user"\n'
-            f'socket_paths = ["{path}"]\nmac = "02:00:00:00:ff:0{number}"\n'
-            f'next_hop_mac = "02:00:00:00:ff:0{3 - number}"').start_daemon())
+        hosts.append(
+            fleet.start_host(
+                number,
+                f'[uplink]\ntype = "vhost-user"\n'
+                f'socket_paths = ["{path}"]\nmac = "02:00:00:00:ff:0{number}"\n'
+                f'next_hop_mac = "02:00:00:00:ff:0{3 - number}"',
+            )
+        )
         drivers.append(VhostGuest(0, 256).connect_backend(path))
-    sender = VhostGuest(1, 256).connect_backend(hosts[0].get_socket_path(1))
+    sender = VhostGuest(1, 256).connect_backend(hosts[0].get_vm_socket_path(1))
     receiver = TapGuest(2)
     sent_count, received, burst_time = 0, set(), 0
     phases = [(2, True, True), (STOP_DURATION, False, True)] * 3 + [(2, True, True),
@@ -56,7 +61,7 @@ def test_stopped_link(fleet):
             time.sleep(0.0005)
     print("drop counters:", [host.get_drops() for host in hosts])
     lost_count = sent_count - len(received)
-    return lost_count > 0, f"{'BUG' if lost_count else 'OK'}: {lost_count} of {sent_count} lost"
+    return lost_count > 0, f"{lost_count} of {sent_count} lost"
 
 
-run_test(test_stopped_link)
+run_scenario(test_stopped_link, StressFleet)
