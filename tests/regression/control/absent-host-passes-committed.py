@@ -4,21 +4,22 @@
 h2 dies after it has confirmed `switched`. With --control, it dies at `expanded`.
 """
 
-from control_fleet import format_host, run_test, wait_until
+from control_setup import ControlFleet, format_host
+from harness import run_scenario, wait_until
 
 
 def test_stage(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1) + format_host("h2", 2))
+    fleet.apply_text(format_host("h1", 1) + format_host("h2", 2))
     fleet.start_host("h1", 1)
     fleet.start_host("h2", 2)
-    fleet.run_ctl("stage", "expanded" if is_control else "switched", "--all", "--wait")
-    fleet.kill_host("h2")
-    wait_until(lambda: fleet.get_status()["absent_hosts"], description="h2 is absent")
-    fleet.run_ctl("status")
-    fleet.run_ctl("stage", "committed", "--all", "--wait", check=False, timeout=4)
+    fleet.run_overlayctl("stage", "expanded" if is_control else "switched", "--all", "--wait")
+    fleet.get_host("h2").kill_daemon()
+    wait_until(lambda: fleet.get_status()["absent_hosts"], "h2 is absent")
+    fleet.run_overlayctl("status")
+    fleet.run_overlayctl("stage", "committed", "--all", "--wait", check=False, timeout=4)
     stage = fleet.get_host_stage("h1")
     return stage == "committed", f"h1 is at {stage} while h2 is absent"
 
 
-run_test(test_stage)
+run_scenario(test_stage, ControlFleet)

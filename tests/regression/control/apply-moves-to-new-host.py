@@ -5,17 +5,21 @@ One `apply` adds host h2, which has never run overlayd, and moves a VM to it. Wi
 earlier `apply` adds the host.
 """
 
-from control_fleet import format_host, format_network, format_vm, run_test
+from control_setup import ControlFleet, format_host, format_network, format_vm
+from harness import run_scenario
 
 
 def test_apply(fleet, is_control):
     common_entries = format_host("h1", 1) + format_network("shop", 100)
     fleet.start_control_plane()
-    fleet.apply_inventory(common_entries + (format_host("h2", 2) if is_control else "") +
-                          format_vm("vm1", "shop", "h1", 1))
+    fleet.apply_text(
+        common_entries
+        + (format_host("h2", 2) if is_control else "")
+        + format_vm("vm1", "shop", "h1", 1)
+    )
     fleet.start_host("h1", 1)
-    fleet.run_ctl("vm", "set-tags", "vm1", "--wait")
-    result = fleet.apply_inventory(
+    fleet.run_overlayctl("vm", "set-tags", "vm1", "--wait")
+    result = fleet.apply_text(
         common_entries + format_host("h2", 2) + format_vm("vm1", "shop", "h2", 1),
         "--wait", "--skip-absent", check=False, timeout=4)
     return (result.returncode == 0,
@@ -23,4 +27,4 @@ def test_apply(fleet, is_control):
             f"move to a host that has never connected; moving: {fleet.get_status()['moving_vms']}")
 
 
-run_test(test_apply)
+run_scenario(test_apply, ControlFleet)

@@ -7,7 +7,8 @@ fleet goes to `contracted`, and that backup is restored. h3 then rejoins before 
 """
 import time
 
-from control_fleet import format_host, format_network, format_vm, run_test, wait_until
+from control_setup import ControlFleet, format_host, format_network, format_vm
+from harness import run_scenario, wait_until
 
 HOST_NAMES = ["h1", "h2", "h3"]
 
@@ -21,23 +22,23 @@ def test_restore(fleet, is_control):
                 and status["is_recovering"] == bool(pending_names)
             )
 
-        wait_until(is_read_back, description=f"only {pending_names} have yet to rejoin")
+        wait_until(is_read_back, f"only {pending_names} have yet to rejoin")
 
     def restore_store():
         fleet.kill_controllers()
         fleet.destroy_etcd()
         fleet.restore_backup()
-        fleet.start_controllers()
+        fleet.launch_controllers()
 
     fleet.start_control_plane()
     inventory = format_network("shop", 100)
     for number, name in enumerate(HOST_NAMES, 1):
         inventory += format_host(name, number) + format_vm(f"vm{number}", "shop", name, number)
-    fleet.apply_inventory(inventory)
+    fleet.apply_text(inventory)
     fleet.save_backup()
     for number, name in enumerate(HOST_NAMES, 1):
         fleet.start_host(name, number)
-    fleet.run_ctl("stage", "expanded", "--all", "--wait")
+    fleet.run_overlayctl("stage", "expanded", "--all", "--wait")
 
     fleet.disconnect_hosts("h3")
     restore_store()
@@ -48,23 +49,23 @@ def test_restore(fleet, is_control):
     wait_for_readback()
     if is_control:
         fleet.save_backup()
-    fleet.run_ctl("stage", "contracted", "--all", "--wait", timeout=40)
+    fleet.run_overlayctl("stage", "contracted", "--all", "--wait", timeout=40)
 
     # Makes deterministic an order that the hosts' reconnect backoff of up to 2 s also gives.
     fleet.disconnect_hosts("h1", "h2")
     restore_store()
     wait_until(
-        lambda: fleet.get_host_status("h3")["assignment"]["epoch"]
-        and "detect-restore" in fleet.run_ctl("audit", is_quiet=True).stdout
+        lambda: fleet.get_host("h3").get_status()["assignment"]["epoch"]
+        and "detect-restore" in fleet.run_overlayctl("audit", is_quiet=True).stdout
         and fleet.get_host_states()["h3"]["is_connected"],
-        description="h3 has rejoined",
+        "h3 has rejoined",
     )
     time.sleep(3)
     fleet.disconnect_hosts()
     wait_for_readback()
     time.sleep(5)
-    fleet.run_ctl("audit")
-    fleet.run_ctl("status")
+    fleet.run_overlayctl("audit")
+    fleet.run_overlayctl("status")
     stages = {name: fleet.get_host_stage(name) for name in HOST_NAMES}
     return (
         set(stages.values()) != {"contracted"},
@@ -72,4 +73,4 @@ def test_restore(fleet, is_control):
     )
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

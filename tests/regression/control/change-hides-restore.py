@@ -7,15 +7,9 @@ restart on the restored store and get a `network add` before any host has reconn
 """
 import time
 
-from control_fleet import (
-    Guest,
-    count_delivered_frames,
-    format_host,
-    format_network,
-    format_vm,
-    run_test,
-    SetupError,
-)
+from control_setup import (ControlFleet, Guest, count_delivered_frames, format_host, format_network,
+                           format_vm)
+from harness import SetupError, run_scenario
 
 COMMON_ENTRIES = (
     format_host("h1", 1)
@@ -27,12 +21,12 @@ COMMON_ENTRIES = (
 
 def test_restore(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(COMMON_ENTRIES + format_vm("vm2", "shop", "h2", 2))
+    fleet.apply_text(COMMON_ENTRIES + format_vm("vm2", "shop", "h2", 2))
     fleet.start_host("h1", 1)
     fleet.start_host("h2", 2)
-    fleet.run_ctl("stage", "switched", "--all", "--wait")
+    fleet.run_overlayctl("stage", "switched", "--all", "--wait")
     fleet.save_backup()
-    fleet.apply_inventory(
+    fleet.apply_text(
         COMMON_ENTRIES
         + format_vm("vm2", "shop", "h2", 2, "tags = [66]")
         + format_vm("vm3", "shop", "h2", 3),
@@ -54,12 +48,12 @@ def test_restore(fleet, is_control):
     fleet.restore_backup()
     # Makes deterministic what the hosts' reconnect backoff of up to 2 s makes likely.
     fleet.disconnect_hosts("h1", "h2")
-    fleet.start_controllers()
+    fleet.launch_controllers()
     if not is_control:
-        fleet.run_ctl("network", "add", "other", "--vni", 200, check=False, timeout=5)
+        fleet.run_overlayctl("network", "add", "other", "--vni", 200, check=False, timeout=5)
     fleet.disconnect_hosts()
     time.sleep(8)
-    fleet.run_ctl("status")
+    fleet.run_overlayctl("status")
     is_reported = fleet.get_status()["is_inventory_stale"]
     added_count, denied_count = count_frames()
     return (
@@ -69,4 +63,4 @@ def test_restore(fleet, is_control):
     )
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """The etcd data, host state and inventory file of release 0.4.0 must open unchanged."""
-from control_fleet import run_test
+from control_setup import ControlFleet
+from harness import run_scenario
 from stored_data import check_release
 
-run_test(lambda fleet, _: check_release(fleet, "0.4.0"))
+run_scenario(lambda fleet, _: check_release(fleet, "0.4.0"), ControlFleet)

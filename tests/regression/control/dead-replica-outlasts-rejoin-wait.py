@@ -8,35 +8,36 @@ import socket
 import subprocess
 import time
 
-from control_fleet import format_host, format_network, run_test, wait_until
+from control_setup import ControlFleet, format_host, format_network
+from harness import poll_until, run_scenario, wait_until
 
 
 def test_export(fleet, is_control):
     fleet.controller_count = 3
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1) + format_network("red", 100))
+    fleet.apply_text(format_host("h1", 1) + format_network("red", 100))
     fleet.start_host("h1", 1)
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("wait")
     fleet.save_backup()
     fleet.add_vm("vm1", "red", "h1", 1, "--wait")
     fleet.kill_controllers()
     if not is_control:
-        fleet.set_filter_rules("ip daddr 127.0.2.1 tcp dport { 7401, 7402 } drop")
+        fleet.underlay.set_rules("ip daddr 127.0.2.1 tcp dport { 7401, 7402 } drop")
     fleet.destroy_etcd()
     fleet.restore_backup()
     time.sleep(8)
     with socket.create_server(("127.0.2.1", 7400)) as listener:
         listener.settimeout(20)
         listener.accept()[0].close()
-    fleet.start_controller(0)
-    wait_until(fleet.get_status, description="a controller answers")
+    fleet.launch_controller(0)
+    wait_until(fleet.get_status, "a controller answers")
     export = subprocess.run(fleet.get_ctl_command("export", replicas=[0]), stdout=subprocess.PIPE,
                             text=True, timeout=30)
     has_vm = "vm1" in export.stdout
-    has_rejoined = bool(wait_until(lambda: fleet.get_status().get("is_inventory_stale"), timeout=8))
+    has_rejoined = bool(poll_until(lambda: fleet.get_status().get("is_inventory_stale"), 8))
     return export.returncode == 0 and not has_vm, (
         f"export exited {export.returncode}, and lists vm1: {has_vm}; h1 has revealed the restore "
         f"since: {has_rejoined}")
 
 
-run_test(test_export)
+run_scenario(test_export, ControlFleet)

@@ -12,15 +12,16 @@ import subprocess
 import sys
 import time
 
-from control_fleet import format_host, format_network, run_test, wait_until
+from control_setup import ControlFleet, format_host, format_network
+from harness import run_scenario, wait_until
 
 
 def test_export(fleet, is_control):
     fleet.has_controller_state = "--controller-state" in sys.argv
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1) + format_network("red", 100))
+    fleet.apply_text(format_host("h1", 1) + format_network("red", 100))
     fleet.start_host("h1", 1)
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("wait")
     if "--copy" in sys.argv:
         fleet.etcd.send_signal(signal.SIGSTOP)
         shutil.copytree(fleet.directory / "etcd", fleet.directory / "etcd-copy")
@@ -29,19 +30,20 @@ def test_export(fleet, is_control):
         fleet.save_backup()
     fleet.add_vm("vm1", "red", "h1", 1, "--wait")
     fleet.kill_controllers()
-    fleet.kill_host("h1")
+    fleet.get_host("h1").kill_daemon()
     fleet.destroy_etcd()
     if "--copy" in sys.argv:
         (fleet.directory / "etcd-copy").rename(fleet.directory / "etcd")
         fleet.start_etcd()
     else:
         fleet.restore_backup()
-    fleet.start_controllers()
-    wait_until(fleet.get_status, description="a controller answers")
+    fleet.launch_controllers()
+    wait_until(fleet.get_status, "a controller answers")
     if is_control:
         fleet.start_host("h1", 1)
-        wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
-                   description="status reports the restore")
+        wait_until(
+            lambda: fleet.get_status().get("is_inventory_stale"), "status reports the restore"
+        )
     export = subprocess.Popen(fleet.get_ctl_command("export"), stdout=subprocess.PIPE, text=True)
     if not is_control and "--absent" not in sys.argv:
         time.sleep(0.5)
@@ -51,4 +53,4 @@ def test_export(fleet, is_control):
         f"export exited {export.returncode}, and lists vm1: {has_vm}")
 
 
-run_test(test_export)
+run_scenario(test_export, ControlFleet)

@@ -5,22 +5,23 @@ With --control, etcd is not filled.
 """
 import time
 
-from control_fleet import format_host, run_test
+from control_setup import ControlFleet, format_host
+from harness import run_scenario
 
 
 def test_finalize(fleet, is_control):
     fleet.etcd_arguments = ["--quota-backend-bytes", str(4 << 20)]
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1) + format_host("h2", 2))
+    fleet.apply_text(format_host("h1", 1) + format_host("h2", 2))
     fleet.start_host("h1", 1)
     fleet.start_host("h2", 2)
-    fleet.run_ctl("stage", "contracted", "--all", "--wait")
+    fleet.run_overlayctl("stage", "contracted", "--all", "--wait")
     while not (
         is_control or fleet.run_etcdctl("put", "key", "x" * 100_000, check=False).returncode
     ):
         pass
     time.sleep(2)  # Exceeds the replicas' heartbeat interval of 1 s.
-    result = fleet.run_ctl("finalize", check=False, timeout=5)
+    result = fleet.run_overlayctl("finalize", check=False, timeout=5)
     return (
         result.returncode == 3,
         f"finalize exited {result.returncode}; last error line: "
@@ -28,4 +29,4 @@ def test_finalize(fleet, is_control):
     )
 
 
-run_test(test_finalize)
+run_scenario(test_finalize, ControlFleet)

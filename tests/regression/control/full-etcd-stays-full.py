@@ -6,7 +6,8 @@ etcd has a quota of 16 MiB, and repeated applies of 14,000 VMs, about 1 MB each,
 """
 import json
 
-from control_fleet import format_host, format_mac, format_network, run_test
+from control_setup import ControlFleet, format_host, format_network
+from harness import format_mac, run_scenario
 
 QUOTA_BYTES = 16 << 20
 VM_COUNT = 14_000
@@ -26,11 +27,11 @@ def get_etcd_status(fleet):
 
 def test_recovery(fleet, is_control):
     def is_accepted(tag):
-        return fleet.apply_inventory(format_inventory(tag), check=False, timeout=6).returncode == 0
+        return fleet.apply_text(format_inventory(tag), check=False, timeout=6).returncode == 0
 
     fleet.etcd_arguments = ["--quota-backend-bytes", str(QUOTA_BYTES)]
     fleet.start_control_plane()
-    fleet.apply_inventory(format_inventory(0))
+    fleet.apply_text(format_inventory(0))
     fleet.start_host("h1", 1)
     while is_control and not fleet.run_etcdctl("put", "key", "x" * 100_000, check=False).returncode:
         pass
@@ -45,9 +46,9 @@ def test_recovery(fleet, is_control):
         used_bytes = get_etcd_status(fleet)["dbSize"]
         if all(is_accepted(tag) for tag in (100, 101, 102)):
             return False, f"etcd recovered, with {used_bytes} of {QUOTA_BYTES} bytes in use"
-    fleet.run_ctl("status", check=False)
+    fleet.run_overlayctl("status", check=False)
     return True, (f"after three rounds of compact, defrag and disarm, etcd uses {used_bytes} of "
                   f"{QUOTA_BYTES} bytes, and apply still fails")
 
 
-run_test(test_recovery)
+run_scenario(test_recovery, ControlFleet)

@@ -7,12 +7,13 @@ import contextlib
 import subprocess
 import time
 
-from control_fleet import format_host, run_test
+from control_setup import ControlFleet, format_host
+from harness import run_scenario
 
 
 def test_status(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1))
+    fleet.apply_text(format_host("h1", 1))
     runtime_directory = fleet.directory / "h1" / "run"
     runtime_directory.mkdir(parents=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256k", "tmpfs", runtime_directory],
@@ -21,11 +22,11 @@ def test_status(fleet, is_control):
         while not is_control:
             filler.write(bytes(4096))
     fleet.start_host("h1", 1)
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("wait")
     time.sleep(2)
     blockers = fleet.get_status().get("next_stage_blockers", [])
-    fleet.run_ctl("stage", "expanded", "--all", "--wait")
+    fleet.run_overlayctl("stage", "expanded", "--all", "--wait")
     return bool(blockers), f"h1 confirmed expanded; status had listed these blockers: {blockers}"
 
 
-run_test(test_status)
+run_scenario(test_status, ControlFleet)

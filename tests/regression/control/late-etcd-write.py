@@ -10,8 +10,9 @@ lose their connection after the member has resumed.
 import signal
 import time
 
-from control_fleet import (Guest, count_delivered_frames, format_host, format_network, format_vm,
-                           run_test, wait_until)
+from control_setup import (ControlFleet, Guest, count_delivered_frames, format_host, format_network,
+                           format_vm)
+from harness import poll_until, run_scenario, wait_until
 
 # By replica: the numbers of two hosts whose names hash to the same one of the 8 presence shards.
 HOST_PAIRS = [(2, 9), (7, 12), (3, 15), (1, 5)]
@@ -29,36 +30,37 @@ def start_hosts(fleet, numbers):
 def end_connections(fleet):
     for numbers in (FIRST_NUMBERS, SECOND_NUMBERS):
         for number in numbers:
-            fleet.hosts[f"h{number}"].kill()
+            fleet.get_host(f"h{number}").daemon.kill()
         time.sleep(0.1)
-    for process in fleet.hosts.values():
-        process.wait()
+    for host in fleet.hosts:
+        host.daemon.wait()
     fleet.disconnect_hosts(*(f"h{number}" for number in SECOND_NUMBERS))
     start_hosts(fleet, SECOND_NUMBERS)
 
 
 def find_connected_numbers(fleet):
-    states = wait_until(fleet.get_host_states, description="status answers")
+    states = wait_until(fleet.get_host_states, "status answers")
     return [number for number in SECOND_NUMBERS if states[f"h{number}"]["is_connected"]]
 
 
 def describe_stale_host(fleet, number):
-    result = fleet.run_ctl("vm", "set-tags", f"source{number}", 66, "--wait", timeout=3,
-                           check=False)
-    fleet.run_ctl("status", "--hosts")
+    result = fleet.run_overlayctl(
+        "vm", "set-tags", f"source{number}", 66, "--wait", timeout=3, check=False
+    )
+    fleet.run_overlayctl("status", "--hosts")
     delivered_count = count_delivered_frames(Guest(f"source{number}", 1),
                                              Guest(f"target{number}", 2))
     return (f"15 s after h{number} was cut off, status lists it as connected at revision "
             f"{fleet.get_host_states()[f'h{number}']['applied_revision']} (its overlayd has "
-            f"{fleet.get_host_status(f'h{number}')['applied_revision']}); vm set-tags --wait "
+            f"{fleet.get_host(f'h{number}').get_status()['applied_revision']}); vm set-tags --wait "
             f"exited {result.returncode}, and {delivered_count} of 50 denied frames were delivered")
 
 
 def test_pause(fleet, is_control):
     fleet.controller_count = len(HOST_PAIRS)
     fleet.start_etcd_cluster()
-    fleet.start_controllers()
-    fleet.apply_inventory("".join(
+    fleet.launch_controllers()
+    fleet.apply_text("".join(
         format_host(f"h{first}", first) + format_host(f"h{second}", second) +
         format_network(f"network{second}", second, DENY_RULE) +
         format_vm(f"source{second}", f"network{second}", f"h{second}", 1) +
@@ -70,7 +72,7 @@ def test_pause(fleet, is_control):
     while attempt_count < MAX_ATTEMPT_COUNT and time.monotonic() < deadline:
         fleet.disconnect_hosts()
         start_hosts(fleet, FIRST_NUMBERS)
-        fleet.run_ctl("wait", is_quiet=True)
+        fleet.run_overlayctl("wait", is_quiet=True)
         time.sleep(0.3)
         # A replica takes the next member after each timeout.
         member = fleet.etcd_members[attempt_count % 3]
@@ -84,10 +86,10 @@ def test_pause(fleet, is_control):
             time.sleep(1)
             end_connections(fleet)
         time.sleep(1)
-        if not wait_until(lambda: not find_connected_numbers(fleet), timeout=15):
+        if not poll_until(lambda: not find_connected_numbers(fleet), 15):
             return True, (f"attempt {attempt_count}: " +
                           describe_stale_host(fleet, find_connected_numbers(fleet)[0]))
     return False, f"status listed the cut-off hosts as absent in each of {attempt_count} attempts"
 
 
-run_test(test_pause, timeout=115)
+run_scenario(test_pause, ControlFleet, timeout_s=115)

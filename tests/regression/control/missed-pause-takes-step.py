@@ -8,33 +8,36 @@ rejoins 0.5 s before h1, which can reveal the restore. With --absent, h1 does no
 import sys
 import time
 
-from control_fleet import format_host, run_test, wait_until
+from control_setup import ControlFleet, format_host
+from harness import poll_until, run_scenario, wait_until
 
 
 def test_restore(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1) + format_host("h2", 2))
+    fleet.apply_text(format_host("h1", 1) + format_host("h2", 2))
     for number in (1, 2):
         fleet.start_host(f"h{number}", number)
-    fleet.run_ctl("wait")
-    fleet.kill_host("h2")
-    fleet.run_ctl("stage", "switched", "--all", "--accept-mtu-reduction")
-    wait_until(lambda: fleet.get_host_stage("h1") == "switched", description="h1 is switched")
+    fleet.run_overlayctl("wait")
+    fleet.get_host("h2").kill_daemon()
+    fleet.run_overlayctl("stage", "switched", "--all", "--accept-mtu-reduction")
+    wait_until(lambda: fleet.get_host_stage("h1") == "switched", "h1 is switched")
     fleet.save_backup()
-    fleet.run_ctl("rollback", "expanded")
-    wait_until(lambda: fleet.get_host_stage("h1") == "expanded", description="h1 has rolled back")
+    fleet.run_overlayctl("rollback", "expanded")
+    wait_until(lambda: fleet.get_host_stage("h1") == "expanded", "h1 has rolled back")
     fleet.kill_controllers()
-    fleet.kill_host("h1")
+    fleet.get_host("h1").kill_daemon()
     fleet.destroy_etcd()
     fleet.restore_backup()
-    fleet.start_controllers()
-    wait_until(fleet.get_status, description="a controller answers")
+    fleet.launch_controllers()
+    wait_until(fleet.get_status, "a controller answers")
     for number in (1, 2) if is_control else (2,) if "--absent" in sys.argv else (2, 1):
         fleet.start_host(f"h{number}", number)
         time.sleep(0.5)
-    has_switched = wait_until(lambda: "assigned stage switched" in fleet.read_log("h2"),
-                              timeout=30 if "--absent" in sys.argv else 6)
+    has_switched = poll_until(
+        lambda: "assigned stage switched" in fleet.get_host("h2").read_log(),
+        30 if "--absent" in sys.argv else 6,
+    )
     return has_switched, f"h2 was assigned stage switched: {has_switched}"
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

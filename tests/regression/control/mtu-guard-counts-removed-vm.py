@@ -4,7 +4,8 @@
 One file removes the only VM of the unmanaged h3, and lowers that host's `underlay_mtu`. With
 --control, two files make these changes.
 """
-from control_fleet import format_host, format_network, format_vm, run_test
+from control_setup import ControlFleet, format_host, format_network, format_vm
+from harness import run_scenario
 
 
 def format_inventory(underlay_mtu):
@@ -16,11 +17,11 @@ def format_inventory(underlay_mtu):
 
 def test_apply(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(format_inventory(1600) + format_vm("vm3", "shop", "h3", 3))
+    fleet.apply_text(format_inventory(1600) + format_vm("vm3", "shop", "h3", 3))
     if is_control:
-        fleet.apply_inventory(format_inventory(1600))
-    status = fleet.apply_inventory(format_inventory(1400), check=False).returncode
+        fleet.apply_text(format_inventory(1600))
+    status = fleet.apply_text(format_inventory(1400), check=False).returncode
     return status != 0, f"apply exited {status}, expected 0"
 
 
-run_test(test_apply)
+run_scenario(test_apply, ControlFleet)

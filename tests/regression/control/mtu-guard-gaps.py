@@ -6,8 +6,9 @@ with 15 tags leaves the only host of its network. With --control, the host has u
 and the VM has one tag.
 """
 
-from control_fleet import (Guest, count_delivered_frames, format_host, format_network, format_vm,
-                           run_test, SetupError)
+from control_setup import (ControlFleet, Guest, count_delivered_frames, format_host, format_network,
+                           format_vm)
+from harness import SetupError, run_scenario
 
 FULL_FRAME_SIZE = 1514
 
@@ -18,15 +19,16 @@ def is_reduced_without_refusal(fleet, name, number, host, peer):
 
     if count_frames(name) != 50:
         raise SetupError(f"full-size frames from {name} were lost before its move")
-    result = fleet.run_ctl("vm", "move", name, host, "--cold", "--interface", f"{name}-new",
-                           "--wait", check=False)
+    result = fleet.run_overlayctl(
+        "vm", "move", name, host, "--cold", "--interface", f"{name}-new", "--wait", check=False
+    )
     return result.returncode == 0 and count_frames(f"{name}-new") != 50
 
 
 def test_moves(fleet, is_control):
     tags = [1] if is_control else list(range(1, 16))
     fleet.start_control_plane()
-    fleet.apply_inventory(
+    fleet.apply_text(
         "".join(format_host(f"h{number}", number) for number in (1, 2, 3)) +
         format_network("spread", 100) + format_vm("vm1", "spread", "h1", 1) +
         format_vm("vm2", "spread", "h2", 2) + format_network("local", 101) +
@@ -34,12 +36,12 @@ def test_moves(fleet, is_control):
     fleet.start_host("h1", 1)
     fleet.start_host("h2", 2)
     fleet.start_host("h3", 3, underlay_mtu=1600 if is_control else 1500)
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("wait")
     results = [is_reduced_without_refusal(fleet, "vm2", 2, "h3", Guest("vm1", 1))]
-    if fleet.run_ctl("stage", "switched", "--all", "--wait", check=False).returncode == 0:
+    if fleet.run_overlayctl("stage", "switched", "--all", "--wait", check=False).returncode == 0:
         results.append(is_reduced_without_refusal(fleet, "vm4", 4, "h2", Guest("vm3", 3)))
     return (any(results), f"{sum(results)} of 2 moves exited 0 without --accept-mtu-reduction and "
                           "left the VM unable to send 1,500-byte packets")
 
 
-run_test(test_moves)
+run_scenario(test_moves, ControlFleet)

@@ -7,7 +7,8 @@ A guest sends 80 oversize frames a second, before and throughout a rollout with 
 import threading
 import time
 
-from control_fleet import Guest, format_host, format_network, format_vm, run_test, SetupError
+from control_setup import ControlFleet, Guest, format_host, format_network, format_vm
+from harness import SetupError, run_scenario
 
 FRAME_RATE = 80
 OUTAGE_SECONDS = 25
@@ -23,18 +24,20 @@ def send_oversize_frames(source, destination):
 
 def test_outage(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(
+    fleet.apply_text(
         format_host("h1", 1) + format_host("h2", 2) + format_network("shop", 100) +
         format_vm("vm1", "shop", "h1", 1) + format_vm("vm2", "shop", "h2", 2))
     fleet.start_host("h1", 1, underlay_mtu=1500)
     fleet.start_host("h2", 2, underlay_mtu=1500)
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("wait")
     threading.Thread(target=send_oversize_frames, args=(Guest("vm1", 1), Guest("vm2", 2)),
                      daemon=True).start()
     time.sleep(13)  # Exceeds the gate's window of 10 s.
-    if fleet.get_host_status("h1")["counters"]["too_big"] < 10 * FRAME_RATE:
+    if fleet.get_host("h1").get_status()["counters"]["too_big"] < 10 * FRAME_RATE:
         raise SetupError("h1 did not count the oversize frames")
-    fleet.run_ctl("rollout", "start", "--canary", 2, "--bake", "1h", "--on-failure", "rollback")
+    fleet.run_overlayctl(
+        "rollout", "start", "--canary", 2, "--bake", "1h", "--on-failure", "rollback"
+    )
     time.sleep(3)
     if not is_control:
         fleet.etcd.kill()
@@ -42,11 +45,11 @@ def test_outage(fleet, is_control):
     if not is_control:
         fleet.start_etcd()
     time.sleep(16)
-    fleet.run_ctl("status")
+    fleet.run_overlayctl("status")
     rollout = fleet.get_status()["rollout"]
     return (rollout["state"] != "running",
             f"at a constant {FRAME_RATE} too-big signals a second, the rollout is "
             f"{rollout['state']}; reason: '{rollout['reason']}'")
 
 
-run_test(test_outage)
+run_scenario(test_outage, ControlFleet)

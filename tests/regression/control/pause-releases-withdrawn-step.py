@@ -8,44 +8,47 @@ or with --stage `stage legacy --hosts h1`. With --control, the operator runs no 
 import sys
 import time
 
-from control_fleet import SetupError, format_host, run_test, wait_until
+from control_setup import ControlFleet, format_host
+from harness import SetupError, poll_until, run_scenario, wait_until
 
 
 def test_restore(fleet, is_control):
     uses_stage_command = "--stage" in sys.argv
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1) + format_host("h2", 2))
+    fleet.apply_text(format_host("h1", 1) + format_host("h2", 2))
     for number in (1, 2):
         fleet.start_host(f"h{number}", number)
-    fleet.run_ctl("wait")
-    fleet.kill_host("h2")
+    fleet.run_overlayctl("wait")
+    fleet.get_host("h2").kill_daemon()
     if uses_stage_command:
-        fleet.run_ctl("stage", "switched", "--all")
+        fleet.run_overlayctl("stage", "switched", "--all")
     else:
-        fleet.run_ctl("rollout", "start", "--canary", "2", "--bake", "1h", "--skip-preflight",
-                      "--max-lost-hosts", "2")
-    wait_until(lambda: fleet.get_host_stage("h1") == "switched", description="h1 is switched")
+        fleet.run_overlayctl(
+            "rollout", "start", "--canary", "2", "--bake", "1h", "--skip-preflight",
+            "--max-lost-hosts", "2",
+        )
+    wait_until(lambda: fleet.get_host_stage("h1") == "switched", "h1 is switched")
     fleet.save_backup()
-    fleet.run_ctl("rollback", "expanded")
-    wait_until(lambda: fleet.get_host_stage("h1") == "expanded", description="h1 has rolled back")
+    fleet.run_overlayctl("rollback", "expanded")
+    wait_until(lambda: fleet.get_host_stage("h1") == "expanded", "h1 has rolled back")
     fleet.kill_controllers()
-    fleet.kill_host("h1")
+    fleet.get_host("h1").kill_daemon()
     fleet.destroy_etcd()
     fleet.restore_backup()
-    fleet.start_controllers()
-    wait_until(fleet.get_status, description="a controller answers")
+    fleet.launch_controllers()
+    wait_until(fleet.get_status, "a controller answers")
     fleet.start_host("h2", 2)
     time.sleep(7)
     if fleet.get_host_stage("h2") == "switched":
         raise SetupError("h2 is at stage switched before the command")
-    fleet.run_ctl("status")
-    fleet.run_ctl("export", check=False)
+    fleet.run_overlayctl("status")
+    fleet.run_overlayctl("export", check=False)
     if not is_control and uses_stage_command:
-        fleet.run_ctl("stage", "legacy", "--hosts", "h1", check=False)
+        fleet.run_overlayctl("stage", "legacy", "--hosts", "h1", check=False)
     elif not is_control:
-        fleet.run_ctl("rollout", "pause", check=False)
-    has_switched = wait_until(lambda: fleet.get_host_stage("h2") == "switched", timeout=6)
+        fleet.run_overlayctl("rollout", "pause", check=False)
+    has_switched = poll_until(lambda: fleet.get_host_stage("h2") == "switched", 6)
     return has_switched, f"h2 was assigned stage switched: {has_switched}"
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

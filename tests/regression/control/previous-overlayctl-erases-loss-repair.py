@@ -6,29 +6,29 @@ With --control, the current overlayctl runs both commands.
 import os
 from pathlib import Path
 
-import control_fleet
-from control_fleet import format_host, format_network, run_test
+from control_setup import ControlFleet, format_host, format_network
+from harness import run_scenario
 
 HOST = format_host("h1", 1, "managed = false")
 
 
 def test_round_trip(fleet, is_control):
-    current = control_fleet.BIN_DIRECTORY
+    current = fleet.bin_directory
     client = current if is_control else Path(os.environ["PREVIOUS_RELEASE"]).resolve()
     fleet.start_control_plane()
-    fleet.apply_inventory(HOST + format_network("shop", 100, "loss_repair = true"))
+    fleet.apply_text(HOST + format_network("shop", 100, "loss_repair = true"))
 
-    control_fleet.BIN_DIRECTORY = client
-    fleet.apply_inventory(fleet.export_inventory(), check=False)
-    control_fleet.BIN_DIRECTORY = current
+    fleet.bin_directory = client
+    fleet.apply_text(fleet.export_inventory(), check=False)
+    fleet.bin_directory = current
     if "loss_repair = true" not in fleet.export_inventory():
         return True, "an unchanged export has turned off loss_repair"
 
     # The current client can turn it off, and then either client's `apply` succeeds.
-    fleet.apply_inventory(HOST + format_network("shop", 100))
-    control_fleet.BIN_DIRECTORY = client
-    fleet.apply_inventory(HOST + format_network("shop", 100, 'default = "deny"'))
+    fleet.apply_text(HOST + format_network("shop", 100))
+    fleet.bin_directory = client
+    fleet.apply_text(HOST + format_network("shop", 100, 'default = "deny"'))
     return False, "loss_repair has survived the export"
 
 
-run_test(test_round_trip)
+run_scenario(test_round_trip, ControlFleet)

@@ -9,24 +9,25 @@ with --all-absent no host does. --build names the hosts' program.
 import sys
 import time
 
-from control_fleet import (Guest, SetupError, count_delivered_frames, format_host, format_network,
-                           format_vm, run_test, wait_until)
+from control_setup import (ControlFleet, Guest, count_delivered_frames, format_host, format_network,
+                           format_vm)
+from harness import SetupError, run_scenario, wait_until
 
 
 def test_recovery(fleet, is_control):
     build = sys.argv[sys.argv.index("--build") + 1] if "--build" in sys.argv else "overlayd"
     fleet.start_control_plane()
-    fleet.apply_inventory(
+    fleet.apply_text(
         "".join(format_host(f"h{number}", number) for number in (1, 2, 3))
         + format_network("red", 100) + format_vm("vm1", "red", "h1", 1)
         + format_vm("vm2", "red", "h2", 2))
     for number in (1, 2, 3):
         fleet.start_host(f"h{number}", number, build)
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("wait")
     fleet.save_backup()
     guest, peer = Guest("vm1", 1), Guest("vm2", 2)
     # All hosts share one network namespace, so the new device needs another name.
-    fleet.run_ctl("vm", "move", "vm1", "h3", "--interface", "vm1-new", "--wait")
+    fleet.run_overlayctl("vm", "move", "vm1", "h3", "--interface", "vm1-new", "--wait")
     current_inventory = fleet.export_inventory()
 
     absent_hosts = (["h1", "h2", "h3"] if "--all-absent" in sys.argv
@@ -38,22 +39,21 @@ def test_recovery(fleet, is_control):
         fleet.restore_backup()
     else:
         fleet.start_etcd()
-    wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
-               description="status reports the restore")
+    wait_until(lambda: fleet.get_status().get("is_inventory_stale"), "status reports the restore")
     if "--early" not in sys.argv:
         time.sleep(6)  # Exceeds the 5 s lease of the backup's presence keys.
         if count_delivered_frames(peer, guest) != 50:
             raise SetupError("vm1 is unreachable before the apply")
-    result = fleet.apply_inventory(current_inventory, "--wait", "--skip-absent", check=False)
+    result = fleet.apply_text(current_inventory, "--wait", "--skip-absent", check=False)
     if absent_hosts:
         fleet.disconnect_hosts()
-        fleet.run_ctl("wait", check=False, timeout=10)
+        fleet.run_overlayctl("wait", check=False, timeout=10)
     if result.returncode == 0:
-        fleet.run_ctl("wait", "--connected", check=False, timeout=5)
+        fleet.run_overlayctl("wait", "--connected", check=False, timeout=5)
     time.sleep(2)
     delivered_count = count_delivered_frames(peer, guest)
     return delivered_count != 50, (
         f"apply exited {result.returncode}; {delivered_count} of 50 frames reached the guest on h1")
 
 
-run_test(test_recovery)
+run_scenario(test_recovery, ControlFleet)

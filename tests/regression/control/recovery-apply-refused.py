@@ -6,56 +6,58 @@ restore follows a host's change of address, and a third its hand-back and exempt
 --control, each backup is saved after the change.
 """
 
-from control_fleet import format_host, format_network, format_vm, run_test, wait_until
+from control_setup import ControlFleet, format_host, format_network, format_vm
+from harness import poll_until, run_scenario, wait_until
 
 
 def replace_host(fleet):
-    fleet.kill_host("h3")
-    fleet.run_ctl("evict", "h3", "--wait")
-    fleet.run_ctl("host", "add", "h3-new", "--address", "127.0.1.3")
+    fleet.get_host("h3").kill_daemon()
+    fleet.run_overlayctl("evict", "h3", "--wait")
+    fleet.run_overlayctl("host", "add", "h3-new", "--address", "127.0.1.3")
     fleet.start_host("h3-new", 3)
 
 
 def change_address(fleet):
-    fleet.kill_host("h4")
-    fleet.run_ctl("host", "remove", "h4")
-    fleet.run_ctl("host", "add", "h4", "--address", "127.0.1.14")
+    fleet.get_host("h4").kill_daemon()
+    fleet.run_overlayctl("host", "remove", "h4")
+    fleet.run_overlayctl("host", "add", "h4", "--address", "127.0.1.14")
     fleet.start_host("h4", 14)
 
 
 def exempt_host(fleet):
-    fleet.run_ctl("host", "unmanage", "h5", "--wait")
-    fleet.kill_host("h5")
-    fleet.run_ctl("host", "set", "h5", "--exempt", "true")
-    fleet.run_ctl("stage", "committed", "--all", "--wait")
+    fleet.run_overlayctl("host", "unmanage", "h5", "--wait")
+    fleet.get_host("h5").kill_daemon()
+    fleet.run_overlayctl("host", "set", "h5", "--exempt", "true")
+    fleet.run_overlayctl("stage", "committed", "--all", "--wait")
 
 
 def test_restores(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(
+    fleet.apply_text(
         "".join(format_host(f"h{number}", number) for number in range(1, 6)) +
         format_network("shop", 100) + format_vm("vm1", "shop", "h1", 1) +
         format_vm("vm2", "shop", "h2", 2))
     for number in range(1, 6):
         fleet.start_host(f"h{number}", number)
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("wait")
     refusals = {}
     for index, change in enumerate([replace_host, change_address, exempt_host]):
         if not is_control:
             fleet.save_backup()
         change(fleet)
-        fleet.run_ctl("wait")
+        fleet.run_overlayctl("wait")
         if is_control:
             fleet.save_backup()
-        fleet.run_ctl("vm", "set-tags", "vm1", index + 1, "--wait")
+        fleet.run_overlayctl("vm", "set-tags", "vm1", index + 1, "--wait")
         current_inventory = fleet.export_inventory()
         fleet.run_etcdctl("snapshot", "save", fleet.directory / "current.db")
         fleet.destroy_etcd()
         fleet.restore_backup()
-        wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
-                   description="status reports the restore")
-        wait_until(lambda: fleet.get_status().get("is_recovering"), timeout=4)
-        result = fleet.apply_inventory(current_inventory, "--wait", "--skip-absent", check=False)
+        wait_until(
+            lambda: fleet.get_status().get("is_inventory_stale"), "status reports the restore"
+        )
+        poll_until(lambda: fleet.get_status().get("is_recovering"), 4)
+        result = fleet.apply_text(current_inventory, "--wait", "--skip-absent", check=False)
         if result.returncode != 0:
             refusals[change.__name__] = result.returncode
             # The next case needs a current store.
@@ -63,10 +65,10 @@ def test_restores(fleet, is_control):
             fleet.kill_controllers()
             fleet.destroy_etcd()
             fleet.restore_backup()
-            fleet.start_controllers()
-        fleet.run_ctl("wait")
+            fleet.launch_controllers()
+        fleet.run_overlayctl("wait")
     return (bool(refusals), f"apply refused the current export after {len(refusals)} of 3 etcd "
                             f"restores; exit statuses: {refusals}")
 
 
-run_test(test_restores)
+run_scenario(test_restores, ControlFleet)

@@ -7,7 +7,8 @@ etcd is not restored.
 """
 import time
 
-from control_fleet import format_host, format_network, format_vm, run_test, wait_until
+from control_setup import ControlFleet, format_host, format_network, format_vm
+from harness import run_scenario, wait_until
 
 INVENTORY = (
     format_host("h1", 1)
@@ -20,12 +21,12 @@ INVENTORY = (
 
 def test_restore(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(INVENTORY)
+    fleet.apply_text(INVENTORY)
     fleet.start_host("h1", 1)
     fleet.start_host("h2", 2)
-    fleet.run_ctl("stage", "contracted", "--all", "--wait", timeout=40)
+    fleet.run_overlayctl("stage", "contracted", "--all", "--wait", timeout=40)
     fleet.save_backup()
-    fleet.run_ctl("host", "add", "h3", "--address", "127.0.1.3")
+    fleet.run_overlayctl("host", "add", "h3", "--address", "127.0.1.3")
     current_inventory = fleet.export_inventory()
     time.sleep(1)
 
@@ -35,9 +36,9 @@ def test_restore(fleet, is_control):
         wait_until(
             lambda: (status := fleet.get_status()).get("is_inventory_stale")
             and not status["is_recovering"],
-            description="the hosts have rejoined the restored store",
+            "the hosts have rejoined the restored store",
         )
-    fleet.apply_inventory(current_inventory, "--wait", "--skip-absent")
+    fleet.apply_text(current_inventory, "--wait", "--skip-absent")
     fleet.start_host("h3", 3)
 
     observed_stages = set()
@@ -45,8 +46,8 @@ def test_restore(fleet, is_control):
     while time.monotonic() < deadline:
         observed_stages.update(fleet.get_host_stage(name) for name in ["h1", "h2"])
         time.sleep(0.1)
-    fleet.run_ctl("status")
-    stages = {name: fleet.get_host_stage(name) for name in fleet.hosts}
+    fleet.run_overlayctl("status")
+    stages = {host.name: fleet.get_host_stage(host.name) for host in fleet.hosts}
     return (
         observed_stages != {"contracted"},
         f"h1 and h2 had confirmed contracted, and were then at {sorted(observed_stages)}; "
@@ -54,4 +55,4 @@ def test_restore(fleet, is_control):
     )
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

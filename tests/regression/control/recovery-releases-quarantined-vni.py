@@ -7,8 +7,9 @@ restore, the same file is applied. With --control, etcd is not restored.
 """
 import time
 
-from control_fleet import (Guest, SetupError, count_delivered_frames, format_host, format_network,
-                           format_vm, run_test, wait_until)
+from control_setup import (ControlFleet, Guest, count_delivered_frames, format_host, format_network,
+                           format_vm)
+from harness import SetupError, run_scenario, wait_until
 
 HOSTS = format_host("h1", 1) + format_host("h2", 2)
 
@@ -20,28 +21,29 @@ def format_tenant(name):
 
 def test_restore(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(HOSTS + format_tenant("red"))
+    fleet.apply_text(HOSTS + format_tenant("red"))
     fleet.start_host("h1", 1)
     fleet.start_host("h2", 2)
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("wait")
     fleet.disconnect_hosts("h2")
-    wait_until(lambda: fleet.get_status()["absent_hosts"], description="h2 is absent")
-    fleet.apply_inventory(HOSTS, "--wait", "--skip-absent")
+    wait_until(lambda: fleet.get_status()["absent_hosts"], "h2 is absent")
+    fleet.apply_text(HOSTS, "--wait", "--skip-absent")
     fleet.save_backup()
-    fleet.run_ctl("network", "add", "other", "--vni", 200)
+    fleet.run_overlayctl("network", "add", "other", "--vni", 200)
     text = HOSTS + format_network("other", 200) + format_tenant("blue")
-    if fleet.apply_inventory(text, check=False).returncode != 3:
+    if fleet.apply_text(text, check=False).returncode != 3:
         raise SetupError("apply did not refuse the quarantined VNI 100 before the restore")
 
     if not is_control:
         fleet.destroy_etcd()
         fleet.restore_backup()
-        wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
-                   description="status reports the restore")
+        wait_until(
+            lambda: fleet.get_status().get("is_inventory_stale"), "status reports the restore"
+        )
         time.sleep(6)  # Exceeds the 5 s lease of the backup's presence keys.
     print("quarantined VNIs:", fleet.get_status()["quarantined_vnis"])
-    fleet.apply_inventory(text, "--wait", "--skip-absent", check=False, timeout=5)
-    if not fleet.get_host_status("h1")["ports"]:
+    fleet.apply_text(text, "--wait", "--skip-absent", check=False, timeout=5)
+    if not fleet.get_host("h1").get_status()["ports"]:
         return False, "h1 has no VM of network blue while h2 is absent"
     delivered_count = count_delivered_frames(Guest("red2", 2), Guest("blue1", 1))
     return delivered_count > 0, (
@@ -49,4 +51,4 @@ def test_restore(fleet, is_control):
         "from a VM of network red reached a VM of network blue")
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

@@ -6,8 +6,9 @@ are added before the stage change.
 """
 import time
 
-from control_fleet import (Guest, count_delivered_frames, format_host, format_network, format_vm,
-                           run_test, wait_until, SetupError)
+from control_setup import (ControlFleet, Guest, count_delivered_frames, format_host, format_network,
+                           format_vm)
+from harness import SetupError, poll_until, run_scenario, wait_until
 
 FIRST_HOSTS = {"west-1": 1, "west-2": 2}
 ADDED_HOSTS = {f"east-{index}": 2 + index for index in range(1, 11)}
@@ -15,13 +16,13 @@ ADDED_HOSTS = {f"east-{index}": 2 + index for index in range(1, 11)}
 
 def add_hosts(fleet):
     for name, number in ADDED_HOSTS.items():
-        fleet.run_ctl("host", "add", name, "--address", f"127.0.1.{number}")
+        fleet.run_overlayctl("host", "add", name, "--address", f"127.0.1.{number}")
         fleet.start_host(name, number)
 
 
 def test_recovery(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(
+    fleet.apply_text(
         "".join(format_host(name, number) for name, number in FIRST_HOSTS.items()) +
         format_network("shop", 100) + format_vm("vm1", "shop", "west-1", 1) +
         format_vm("vm2", "shop", "west-2", 2))
@@ -29,28 +30,30 @@ def test_recovery(fleet, is_control):
         fleet.start_host(name, number)
     if is_control:
         add_hosts(fleet)
-    fleet.run_ctl("stage", "contracted", "--all", "--wait", timeout=30)
+    fleet.run_overlayctl("stage", "contracted", "--all", "--wait", timeout=30)
     if not is_control:
         add_hosts(fleet)
-    fleet.run_ctl("wait", timeout=30)
+    fleet.run_overlayctl("wait", timeout=30)
     current_inventory = fleet.export_inventory()
     # A contracted pair does not need VXLAN, and `rollback` would keep both hosts at `switched`.
-    fleet.set_filter_rules("ip daddr 127.0.1.2 udp dport 4789 drop")
+    fleet.underlay.set_rules("ip daddr 127.0.1.2 udp dport 4789 drop")
     source, destination = Guest("vm1", 1), Guest("vm2", 2)
     if count_delivered_frames(source, destination) != 50:
         raise SetupError("frames were lost before the recovery")
 
     fleet.destroy_etcd()
     fleet.start_etcd()
-    wait_until(lambda: fleet.get_status().get("is_inventory_stale"), timeout=10)
-    fleet.apply_inventory(current_inventory)
-    wait_until(lambda: fleet.get_status().get("connected_host_count") == len(fleet.hosts),
-               description="every host has rejoined")
+    poll_until(lambda: fleet.get_status().get("is_inventory_stale"), 10)
+    fleet.apply_text(current_inventory)
+    wait_until(
+        lambda: fleet.get_status().get("connected_host_count") == len(fleet.hosts),
+        "every host has rejoined",
+    )
     if fleet.get_status().get("is_inventory_stale"):
-        fleet.apply_inventory(current_inventory)
+        fleet.apply_text(current_inventory)
     time.sleep(8)
-    fleet.run_ctl("status", "--hosts")
-    stages = {name: fleet.get_host_stage(name) for name in fleet.hosts}
+    fleet.run_overlayctl("status", "--hosts")
+    stages = {host.name: fleet.get_host_stage(host.name) for host in fleet.hosts}
     lowered = {name: stage for name, stage in stages.items() if stage != "contracted"}
     delivered_count = count_delivered_frames(source, destination, timeout=8)
     return (bool(lowered) or delivered_count != 50,
@@ -58,4 +61,4 @@ def test_recovery(fleet, is_control):
             f"(west-2: {stages['west-2']}), and {delivered_count} of 50 frames were delivered")
 
 
-run_test(test_recovery)
+run_scenario(test_recovery, ControlFleet)

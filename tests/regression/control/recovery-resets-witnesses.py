@@ -8,37 +8,38 @@ lost and recovered with `apply`. Then h3 boots and reaches its witnesses, but no
 import shutil
 import time
 
-from control_fleet import (Guest, count_delivered_frames, format_host, format_network, format_vm,
-                           run_test, wait_until)
+from control_setup import (ControlFleet, Guest, count_delivered_frames, format_host, format_network,
+                           format_vm)
+from harness import run_scenario, wait_until
 
 
 def test_recovery(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(
+    fleet.apply_text(
         "".join(format_host(f"h{number}", number) for number in (1, 2, 3)) +
         format_network("shop", 100, 'rules = [{ source_tag = 66, action = "deny" }]') +
         format_vm("vm1", "shop", "h1", 1) + format_vm("vm3", "shop", "h3", 3, "tags = [1]"))
     for number in (1, 2, 3):
         fleet.start_host(f"h{number}", number)
-    fleet.run_ctl("stage", "switched", "--all", "--wait")
-    fleet.kill_host("h3")
+    fleet.run_overlayctl("stage", "switched", "--all", "--wait")
+    fleet.get_host("h3").kill_daemon()
     shutil.rmtree(fleet.directory / "h3" / "run")
-    fleet.run_ctl("vm", "set-tags", "vm3", 66, "--wait", "--skip-absent")
+    fleet.run_overlayctl("vm", "set-tags", "vm3", 66, "--wait", "--skip-absent")
     current_inventory = fleet.export_inventory()
 
     if not is_control:
         fleet.destroy_etcd()
         fleet.start_etcd()
-        wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
-                   description="status reports the loss")
-    fleet.apply_inventory(current_inventory)
-    wait_until(lambda: fleet.get_status().get("connected_host_count") == 2,
-               description="h1 and h2 have rejoined")
-    fleet.run_ctl("wait", "--connected")
+        wait_until(lambda: fleet.get_status().get("is_inventory_stale"), "status reports the loss")
+    fleet.apply_text(current_inventory)
+    wait_until(
+        lambda: fleet.get_status().get("connected_host_count") == 2, "h1 and h2 have rejoined"
+    )
+    fleet.run_overlayctl("wait", "--connected")
     fleet.disconnect_hosts("h3")
     fleet.start_host("h3", 3)
     time.sleep(4)
-    status = fleet.get_host_status("h3")
+    status = fleet.get_host("h3").get_status()
     if not status["is_live"]:
         return False, f"h3 does not forward: {status['error']}"
     delivered_count = count_delivered_frames(Guest("vm3", 3), Guest("vm1", 1), timeout=4)
@@ -47,4 +48,4 @@ def test_recovery(fleet, is_control):
                   "delivered")
 
 
-run_test(test_recovery)
+run_scenario(test_recovery, ControlFleet)

@@ -7,7 +7,8 @@ boots on that disk after the recovery's `apply`. With --control, h3 boots on an 
 import shutil
 import time
 
-from control_fleet import format_host, format_network, format_vm, run_test, wait_until
+from control_setup import ControlFleet, format_host, format_network, format_vm
+from harness import run_scenario, wait_until
 
 NUMBERS = (1, 2, 3)
 
@@ -17,32 +18,29 @@ def test_recovery(fleet, is_control):
     text = format_network("red", 100) + "".join(
         format_host(f"h{number}", number) + format_vm(f"vm{number}", "red", f"h{number}", number)
         for number in NUMBERS)
-    fleet.apply_inventory(text)
+    fleet.apply_text(text)
     for number in NUMBERS:
         fleet.start_host(f"h{number}", number)
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("wait")
     shutil.copytree(fleet.directory / "h3/state", fleet.directory / "old-disk")
-    fleet.run_ctl("stage", "contracted", "--all", "--wait", "--accept-mtu-reduction")
+    fleet.run_overlayctl("stage", "contracted", "--all", "--wait", "--accept-mtu-reduction")
 
-    fleet.kill_host("h3")
+    fleet.get_host("h3").kill_daemon()
     shutil.rmtree(fleet.directory / "h3")
     if not is_control:
         shutil.copytree(fleet.directory / "old-disk", fleet.directory / "h3/state")
     fleet.destroy_etcd()
     fleet.start_etcd()
-    wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
-               description="status reports the restore")
-    fleet.apply_inventory(text, "--wait", "--skip-absent")
-    wait_until(lambda: fleet.get_status()["connected_host_count"] == 2,
-               description="h1 and h2 have rejoined")
+    wait_until(lambda: fleet.get_status().get("is_inventory_stale"), "status reports the restore")
+    fleet.apply_text(text, "--wait", "--skip-absent")
+    wait_until(lambda: fleet.get_status()["connected_host_count"] == 2, "h1 and h2 have rejoined")
     fleet.start_host("h3", 3)
-    wait_until(lambda: fleet.get_status()["connected_host_count"] == 3,
-               description="h3 has rejoined")
+    wait_until(lambda: fleet.get_status()["connected_host_count"] == 3, "h3 has rejoined")
     time.sleep(5)
-    fleet.run_ctl("status")
+    fleet.run_overlayctl("status")
     stages = [fleet.get_host_stage(f"h{number}") for number in NUMBERS]
     return stages[:2] != ["contracted"] * 2 or stages[2] == "legacy", (
         f"h1, h2 and h3 went from contracted to {stages}")
 
 
-run_test(test_recovery)
+run_scenario(test_recovery, ControlFleet)

@@ -4,12 +4,13 @@
 That line comes first if the operator deletes the optional `version = 1`. With --control, only the
 line endings change, and a byte order mark is added.
 """
-from control_fleet import format_host, format_network, run_test
+from control_setup import ControlFleet, format_host, format_network
+from harness import run_scenario
 
 
 def test_export(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1, "managed = false") + format_network("shop", 100))
+    fleet.apply_text(format_host("h1", 1, "managed = false") + format_network("shop", 100))
     text = fleet.export_inventory()
     if is_control:
         variants = [text.replace("\n", "\r\n"), "\ufeff" + text]
@@ -19,7 +20,7 @@ def test_export(fleet, is_control):
     removal_count = 0
     for variant in variants:
         fleet.add_vm("vm1", "shop", "h1", 1)
-        result = fleet.apply_inventory(variant, check=False)
+        result = fleet.apply_text(variant, check=False)
         if '"vm1"' not in fleet.export_inventory():
             removal_count += 1
         elif "would undo later edits" not in result.stderr:
@@ -27,4 +28,4 @@ def test_export(fleet, is_control):
     return removal_count > 0, f"{removal_count} of {len(variants)} outdated files removed vm1"
 
 
-run_test(test_export)
+run_scenario(test_export, ControlFleet)

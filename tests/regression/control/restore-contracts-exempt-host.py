@@ -4,14 +4,15 @@
 After the backup, h3 becomes unmanaged and exempt while its overlayd keeps running, as after
 `hand-back`, and the fleet is finalized. With --control, `finalize` is left out.
 """
-from control_fleet import format_host, format_network, format_vm, run_test, wait_until
+from control_setup import ControlFleet, format_host, format_network, format_vm
+from harness import run_scenario, wait_until
 
 HOST_NAMES = ["h1", "h2", "h3"]
 
 
 def test_restore(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(
+    fleet.apply_text(
         "".join(format_host(name, number) for number, name in enumerate(HOST_NAMES, 1))
         + format_network("shop", 100)
         + format_vm("vm1", "shop", "h1", 1)
@@ -19,13 +20,13 @@ def test_restore(fleet, is_control):
     )
     for number, name in enumerate(HOST_NAMES, 1):
         fleet.start_host(name, number)
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("wait")
     fleet.save_backup()
-    fleet.run_ctl("host", "unmanage", "h3", "--wait")
-    fleet.run_ctl("host", "set", "h3", "--exempt", "true", "--wait")
-    fleet.run_ctl("stage", "contracted", "--all", "--wait", timeout=40)
+    fleet.run_overlayctl("host", "unmanage", "h3", "--wait")
+    fleet.run_overlayctl("host", "set", "h3", "--exempt", "true", "--wait")
+    fleet.run_overlayctl("stage", "contracted", "--all", "--wait", timeout=40)
     if not is_control:
-        fleet.run_ctl("finalize", "--wait")
+        fleet.run_overlayctl("finalize", "--wait")
     current_inventory = fleet.export_inventory()
     previous_stage = fleet.get_host_stage("h3")
 
@@ -35,10 +36,10 @@ def test_restore(fleet, is_control):
         lambda: (status := fleet.get_status()).get("is_inventory_stale")
         and not status["is_recovering"]
         and status["connected_host_count"] == len(HOST_NAMES),
-        description="the hosts have rejoined the restored store",
+        "the hosts have rejoined the restored store",
     )
-    result = fleet.apply_inventory(current_inventory, "--wait", "--skip-absent", check=False)
-    fleet.run_ctl("status")
+    result = fleet.apply_text(current_inventory, "--wait", "--skip-absent", check=False)
+    fleet.run_overlayctl("status")
     stage = fleet.get_host_stage("h3")
     return (
         result.returncode != 0 or stage != previous_stage,
@@ -47,4 +48,4 @@ def test_restore(fleet, is_control):
     )
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

@@ -7,8 +7,9 @@ state directories. Then every host rejoins. With --control, the connected host i
 """
 import time
 
-from control_fleet import (Guest, count_delivered_frames, format_host, format_network, format_vm,
-                           run_test, wait_until)
+from control_setup import (ControlFleet, Guest, count_delivered_frames, format_host, format_network,
+                           format_vm)
+from harness import run_scenario, wait_until
 
 NUMBERS = range(1, 9)
 
@@ -22,27 +23,28 @@ def format_inventory(settings=""):
 def test_restore(fleet, is_control):
     fleet.has_controller_state = True
     fleet.start_control_plane()
-    fleet.apply_inventory(format_inventory())
+    fleet.apply_text(format_inventory())
     for number in NUMBERS:
         fleet.start_host(f"h{number}", number)
-    fleet.run_ctl("wait", "--connected")
+    fleet.run_overlayctl("wait", "--connected")
     fleet.save_backup()
     connected_number = 6 if is_control else 8
     absent_names = [f"h{number}" for number in NUMBERS if number != connected_number]
     fleet.disconnect_hosts(*absent_names)
-    wait_until(lambda: fleet.get_status().get("absent_hosts") == absent_names,
-               description=f"{absent_names} are absent")
-    fleet.apply_inventory(format_inventory('default = "deny"'), "--wait", "--skip-absent")
+    wait_until(
+        lambda: fleet.get_status().get("absent_hosts") == absent_names, f"{absent_names} are absent"
+    )
+    fleet.apply_text(format_inventory('default = "deny"'), "--wait", "--skip-absent")
     time.sleep(2)
     fleet.kill_controllers()
     fleet.destroy_etcd()
     fleet.restore_backup()
     fleet.disconnect_hosts()
-    fleet.start_controllers()
-    wait_until(lambda: fleet.get_status().get("absent_hosts") == [], description="all have joined")
+    fleet.launch_controllers()
+    wait_until(lambda: fleet.get_status().get("absent_hosts") == [], "all have joined")
     time.sleep(6)
-    fleet.run_ctl("status")
-    export = fleet.run_ctl("export", check=False, is_quiet=True)
+    fleet.run_overlayctl("status")
+    export = fleet.run_overlayctl("export", check=False, is_quiet=True)
     has_rule = 'default = "deny"' in export.stdout
     frame_count = count_delivered_frames(Guest("vm1", 1), Guest("vm2", 2))
     return export.returncode == 0 and not has_rule, (
@@ -50,4 +52,4 @@ def test_restore(fleet, is_control):
         f"{frame_count} of 50 denied frames were delivered")
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

@@ -7,20 +7,20 @@ then adds two VMs. With --control, the controllers keep running.
 """
 import time
 
-from control_fleet import (Guest, count_delivered_frames, format_host, format_network, run_test,
-                           wait_until)
+from control_setup import ControlFleet, Guest, count_delivered_frames, format_host, format_network
+from harness import run_scenario, wait_until
 
 HOSTS = format_host("h1", 1) + format_host("h2", 2)
 
 
 def test_restore(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(HOSTS + format_network("shop", 100))
+    fleet.apply_text(HOSTS + format_network("shop", 100))
     for number in (1, 2):
         fleet.start_host(f"h{number}", number)
-    fleet.run_ctl("wait", "--connected")
+    fleet.run_overlayctl("wait", "--connected")
     fleet.save_backup()
-    fleet.apply_inventory(HOSTS + format_network("shop", 100, 'default = "deny"'), "--wait")
+    fleet.apply_text(HOSTS + format_network("shop", 100, 'default = "deny"'), "--wait")
     current_export = fleet.export_inventory()
     time.sleep(2)
     if not is_control:
@@ -28,14 +28,14 @@ def test_restore(fleet, is_control):
     fleet.destroy_etcd()
     fleet.restore_backup()
     if not is_control:
-        fleet.start_controllers()
+        fleet.launch_controllers()
     time.sleep(8)  # Exceeds the 5 s lease of the backup's presence keys.
-    wait_until(lambda: fleet.get_status().get("absent_hosts") == [], description="hosts rejoin")
-    fleet.run_ctl("status")
+    wait_until(lambda: fleet.get_status().get("absent_hosts") == [], "hosts rejoin")
+    fleet.run_overlayctl("status")
     is_stale = fleet.get_status()["is_inventory_stale"]
     if is_stale:
-        fleet.apply_inventory(current_export, "--wait", "--skip-absent")
-    export = fleet.run_ctl("export", check=False)
+        fleet.apply_text(current_export, "--wait", "--skip-absent")
+    export = fleet.run_overlayctl("export", check=False)
     for number in (1, 2):
         fleet.add_vm(f"vm{number}", "shop", f"h{number}", number, "--wait")
     frame_count = count_delivered_frames(Guest("vm1", 1), Guest("vm2", 2))
@@ -44,4 +44,4 @@ def test_restore(fleet, is_control):
         f"rule: {'deny' in export.stdout}; {frame_count} of 50 denied frames were delivered")
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

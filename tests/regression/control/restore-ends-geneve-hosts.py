@@ -6,29 +6,31 @@ after the removal, and is outdated only by an unrelated network.
 """
 import time
 
-from control_fleet import (Guest, count_delivered_frames, format_host, format_network, format_vm,
-                           run_test, wait_until, SetupError)
+from control_setup import (ControlFleet, Guest, count_delivered_frames, format_host, format_network,
+                           format_vm)
+from harness import SetupError, run_scenario, wait_until
 
 
 def test_restore(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(
+    fleet.apply_text(
         format_host("h1", 1) + format_host("h2", 2) + format_host("gateway", 9, "exempt = true") +
         format_network("shop", 100) + format_vm("vm1", "shop", "h1", 1) +
         format_vm("vm2", "shop", "h2", 2) + format_vm("router", "shop", "gateway", 9))
     fleet.start_host("h1", 1)
     fleet.start_host("h2", 2)
-    fleet.run_ctl("stage", "contracted", "--all", "--wait", timeout=30)
-    fleet.run_ctl("finalize", "--wait")
+    fleet.run_overlayctl("stage", "contracted", "--all", "--wait", timeout=30)
+    fleet.run_overlayctl("finalize", "--wait")
     if not is_control:
         fleet.save_backup()
-    fleet.run_ctl("evict", "gateway", "--wait")
+    fleet.run_overlayctl("evict", "gateway", "--wait")
     if is_control:
         fleet.save_backup()
-    fleet.run_ctl("network", "add", "other", "--vni", 200)
-    for name in fleet.hosts:
-        fleet.hand_over(name, "overlayd-geneve")
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("network", "add", "other", "--vni", 200)
+    for host in fleet.hosts:
+        if host.hand_over(build="overlayd-geneve", waits=False) != 0:
+            raise SetupError(f"the handover of {host.name} to overlayd-geneve failed")
+    fleet.run_overlayctl("wait")
     current_inventory = fleet.export_inventory()
     source, destination = Guest("vm1", 1), Guest("vm2", 2)
     if count_delivered_frames(source, destination) != 50:
@@ -36,18 +38,17 @@ def test_restore(fleet, is_control):
 
     fleet.destroy_etcd()
     fleet.restore_backup()
-    wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
-               description="status reports the restore")
+    wait_until(lambda: fleet.get_status().get("is_inventory_stale"), "status reports the restore")
     time.sleep(6)  # Exceeds the hosts' longest reconnect backoff of 2 s.
-    fleet.apply_inventory(current_inventory, "--wait", "--skip-absent")
+    fleet.apply_text(current_inventory, "--wait", "--skip-absent")
     delivered_count = count_delivered_frames(source, destination)
-    exit_statuses = {name: process.poll() for name, process in fleet.hosts.items()
-                     if process.poll() is not None}
+    exit_statuses = {host.name: host.daemon.poll() for host in fleet.hosts
+                     if host.daemon.poll() is not None}
     for name in exit_statuses:
-        print(f"{name}: {fleet.read_log(name).splitlines()[-1]}")
+        print(f"{name}: {fleet.get_host(name).read_log().splitlines()[-1]}")
     return (bool(exit_statuses) or delivered_count != 50,
             f"after the etcd restore {len(exit_statuses)} of 2 live overlayd-geneve processes "
             f"exited {exit_statuses}, and {delivered_count} of 50 frames were delivered")
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

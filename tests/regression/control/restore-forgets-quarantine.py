@@ -6,23 +6,23 @@ the restore, network blue asks for the same VNI. With --control, etcd is not res
 """
 import time
 
-from control_fleet import (Guest, count_delivered_frames, format_host, run_test, wait_until,
-                           SetupError)
+from control_setup import ControlFleet, Guest, count_delivered_frames, format_host
+from harness import SetupError, run_scenario, wait_until
 
 
 def test_restore(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1) + format_host("h2", 2))
+    fleet.apply_text(format_host("h1", 1) + format_host("h2", 2))
     fleet.start_host("h1", 1)
     fleet.start_host("h2", 2)
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("wait")
     fleet.save_backup()
-    fleet.run_ctl("network", "add", "red", "--vni", 100)
+    fleet.run_overlayctl("network", "add", "red", "--vni", 100)
     fleet.add_vm("red1", "red", "h1", 1, "--wait")
     fleet.add_vm("red2", "red", "h2", 2, "--wait")
     fleet.disconnect_hosts("h2")
-    wait_until(lambda: fleet.get_status()["absent_hosts"], description="h2 is absent")
-    fleet.run_ctl("network", "remove", "red", "--with-vms", "--wait", "--skip-absent")
+    wait_until(lambda: fleet.get_status()["absent_hosts"], "h2 is absent")
+    fleet.run_overlayctl("network", "remove", "red", "--with-vms", "--wait", "--skip-absent")
     time.sleep(3)
     if fleet.get_status()["quarantined_vnis"] != [100]:
         raise SetupError("VNI 100 is not quarantined before the restore")
@@ -31,11 +31,12 @@ def test_restore(fleet, is_control):
     if not is_control:
         fleet.destroy_etcd()
         fleet.restore_backup()
-        wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
-                   description="status reports the restore")
+        wait_until(
+            lambda: fleet.get_status().get("is_inventory_stale"), "status reports the restore"
+        )
         time.sleep(6)  # Exceeds the 5 s lease of the backup's presence keys.
-    fleet.apply_inventory(current_inventory, "--wait", "--skip-absent")
-    result = fleet.run_ctl("network", "add", "blue", "--vni", 100, check=False)
+    fleet.apply_text(current_inventory, "--wait", "--skip-absent")
+    result = fleet.run_overlayctl("network", "add", "blue", "--vni", 100, check=False)
     if result.returncode != 0:
         return False, "VNI 100 stays quarantined while h2 is absent"
     fleet.add_vm("blue1", "blue", "h1", 1, "--wait", "--skip-absent")
@@ -45,4 +46,4 @@ def test_restore(fleet, is_control):
                   "50 frames from a VM of network blue reached a VM of network red")
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

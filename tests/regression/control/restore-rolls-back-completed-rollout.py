@@ -7,7 +7,8 @@ rollout completes. etcd and the controllers then fail, and the hosts reach the n
 """
 import time
 
-from control_fleet import format_host, run_test, wait_until
+from control_setup import ControlFleet, format_host
+from harness import poll_until, run_scenario, wait_until
 
 HOST_NAMES = ("h1", "h2", "h3")
 
@@ -17,29 +18,33 @@ def test_restore(fleet, is_control):
         return [fleet.get_host_stage(name) for name in HOST_NAMES]
 
     fleet.start_control_plane()
-    fleet.apply_inventory("".join(format_host(f"h{number}", number) for number in (1, 2, 3)))
+    fleet.apply_text("".join(format_host(f"h{number}", number) for number in (1, 2, 3)))
     for number in (1, 2, 3):
         fleet.start_host(f"h{number}", number)
-    fleet.run_ctl("wait", "--connected")
-    fleet.run_ctl("rollout", "start", "--canary", "3", "--bake", "25s", "--on-failure", "rollback")
-    fleet.run_ctl("wait")
+    fleet.run_overlayctl("wait", "--connected")
+    fleet.run_overlayctl(
+        "rollout", "start", "--canary", "3", "--bake", "25s", "--on-failure", "rollback"
+    )
+    fleet.run_overlayctl("wait")
     fleet.save_backup()
-    wait_until(lambda: "completed" in fleet.run_ctl("status", is_quiet=True).stdout, timeout=40,
-               description="the rollout has completed")
+    wait_until(
+        lambda: "completed" in fleet.run_overlayctl("status", is_quiet=True).stdout,
+        "the rollout has completed", 40,
+    )
     if is_control:
         fleet.save_backup()
     fleet.kill_controllers()
     fleet.destroy_etcd()
     fleet.disconnect_hosts(*HOST_NAMES)
     fleet.restore_backup()
-    fleet.start_controllers()
+    fleet.launch_controllers()
     time.sleep(19)  # The 5 s lease of the backup's presence keys, and the gate's 10 s.
     fleet.disconnect_hosts()
-    fleet.run_ctl("wait", "--connected")
-    wait_until(lambda: get_stages() == ["legacy"] * 3, timeout=10)
-    fleet.run_ctl("status")
+    fleet.run_overlayctl("wait", "--connected")
+    poll_until(lambda: get_stages() == ["legacy"] * 3, 10)
+    fleet.run_overlayctl("status")
     stages = get_stages()
     return stages != ["switched"] * 3, f"stages after the restore: {stages}"
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

@@ -7,30 +7,31 @@ addresses, which are the same again. With --control, h2 rejoins first.
 """
 import time
 
-from control_fleet import Guest, count_delivered_frames, format_host, run_test
+from control_setup import ControlFleet, Guest, count_delivered_frames, format_host
+from harness import run_scenario
 
 
 def test_restore(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1) + format_host("h2", 2))
+    fleet.apply_text(format_host("h1", 1) + format_host("h2", 2))
     for number in (1, 2):
         fleet.start_host(f"h{number}", number)
-    fleet.run_ctl("wait", "--connected")
+    fleet.run_overlayctl("wait", "--connected")
     fleet.save_backup()
     fleet.disconnect_hosts("h1")
     time.sleep(9)
-    fleet.run_ctl("network", "add", "shop", "--vni", 300)
+    fleet.run_overlayctl("network", "add", "shop", "--vni", 300)
     fleet.add_vm("shop1", "shop", "h1", 1)
     fleet.add_vm("shop2", "shop", "h2", 2, "--wait", "--skip-absent")
     fleet.kill_controllers()
     fleet.destroy_etcd()
     fleet.disconnect_hosts(*([] if is_control else ["h2"]))
     fleet.restore_backup()
-    fleet.start_controllers()
+    fleet.launch_controllers()
     time.sleep(8)
-    fleet.run_ctl("status")
-    fleet.run_ctl("export", check=False)
-    if fleet.run_ctl("network", "add", "mail", "--vni", 300, check=False).returncode == 3:
+    fleet.run_overlayctl("status")
+    fleet.run_overlayctl("export", check=False)
+    if fleet.run_overlayctl("network", "add", "mail", "--vni", 300, check=False).returncode == 3:
         return False, "network add was refused"
     fleet.add_vm("mail1", "mail", "h1", 1, "--wait")
     fleet.add_vm("mail2", "mail", "h2", 2, "--wait", "--skip-absent")
@@ -38,4 +39,4 @@ def test_restore(fleet, is_control):
     return frame_count > 0, f"{frame_count} of 50 frames of network mail reached a guest of shop"
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

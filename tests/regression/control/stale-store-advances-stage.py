@@ -8,8 +8,8 @@ afterwards, and holds the fleet at `switched`. Then etcd is restored, and no com
 import socket
 import time
 
-from control_fleet import (Guest, format_host, format_mac, format_network, format_vm, run_test,
-                           wait_until, SetupError)
+from control_setup import ControlFleet, Guest, format_host, format_network, format_vm
+from harness import SetupError, format_mac, run_scenario, wait_until
 
 BAKE_SECONDS = 8
 REMOTE_MAC = bytes.fromhex(format_mac(9).replace(":", ""))
@@ -31,19 +31,23 @@ def count_tunneled_frames(source, endpoint):
 
 def test_restore(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1) + format_host("h2", 2) +
-                          format_network("shop", 100) + format_vm("vm1", "shop", "h1", 1))
+    fleet.apply_text(
+        format_host("h1", 1)
+        + format_host("h2", 2)
+        + format_network("shop", 100)
+        + format_vm("vm1", "shop", "h1", 1)
+    )
     fleet.start_host("h1", 1)
     fleet.start_host("h2", 2)
-    fleet.run_ctl("stage", "switched", "--all", "--wait")
-    fleet.run_ctl("rollout", "start", "--to", "committed", "--bake", f"{BAKE_SECONDS}s")
+    fleet.run_overlayctl("stage", "switched", "--all", "--wait")
+    fleet.run_overlayctl("rollout", "start", "--to", "committed", "--bake", f"{BAKE_SECONDS}s")
     if not is_control:
         fleet.save_backup()
-    fleet.run_ctl("host", "add", "h9", "--address", "127.0.1.9", "--unmanaged")
+    fleet.run_overlayctl("host", "add", "h9", "--address", "127.0.1.9", "--unmanaged")
     if is_control:
         fleet.save_backup()
     fleet.add_vm("vm9", "shop", "h9", 9, "--wait")
-    wait_until(lambda: fleet.get_status()["blockers"], description="h9 blocks the rollout")
+    wait_until(lambda: fleet.get_status()["blockers"], "h9 blocks the rollout")
     current_inventory = fleet.export_inventory()
     source = Guest("vm1", 1)
     endpoint = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -54,16 +58,15 @@ def test_restore(fleet, is_control):
 
     fleet.destroy_etcd()
     fleet.restore_backup()
-    wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
-               description="status reports the restore")
+    wait_until(lambda: fleet.get_status().get("is_inventory_stale"), "status reports the restore")
     time.sleep(BAKE_SECONDS + 5)
-    fleet.run_ctl("status")
+    fleet.run_overlayctl("status")
     stage = fleet.get_host_stage("h1")
     frame_count = count_tunneled_frames(source, endpoint)
-    result = fleet.apply_inventory(current_inventory, check=False)
+    result = fleet.apply_text(current_inventory, check=False)
     return (stage != "switched" or frame_count != 50,
             f"with a stale inventory h1 is at {stage}; {frame_count} of 50 frames reached the "
             f"unmanaged host, and apply of the current export exited {result.returncode}")
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

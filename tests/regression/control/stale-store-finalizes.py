@@ -6,21 +6,26 @@ etcd is restored from a backup without h3. With --control, the backup is saved a
 """
 import time
 
-from control_fleet import (Guest, count_delivered_frames, format_host, format_network, format_vm,
-                           run_test, wait_until, SetupError)
+from control_setup import (ControlFleet, Guest, count_delivered_frames, format_host, format_network,
+                           format_vm)
+from harness import SetupError, run_scenario, wait_until
 
 
 def test_restore(fleet, is_control):
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1) + format_host("h2", 2) +
-                          format_network("shop", 100) + format_vm("vm1", "shop", "h1", 1))
+    fleet.apply_text(
+        format_host("h1", 1)
+        + format_host("h2", 2)
+        + format_network("shop", 100)
+        + format_vm("vm1", "shop", "h1", 1)
+    )
     fleet.start_host("h1", 1)
     fleet.start_host("h2", 2)
-    fleet.run_ctl("stage", "contracted", "--all", "--wait")
-    fleet.set_filter_rules("ip daddr 127.0.1.3 udp dport 6081 drop")
+    fleet.run_overlayctl("stage", "contracted", "--all", "--wait")
+    fleet.underlay.set_rules("ip daddr 127.0.1.3 udp dport 6081 drop")
     if not is_control:
         fleet.save_backup()
-    fleet.run_ctl("host", "add", "h3", "--address", "127.0.1.3")
+    fleet.run_overlayctl("host", "add", "h3", "--address", "127.0.1.3")
     if is_control:
         fleet.save_backup()
     fleet.start_host("h3", 3)
@@ -31,10 +36,9 @@ def test_restore(fleet, is_control):
 
     fleet.destroy_etcd()
     fleet.restore_backup()
-    wait_until(lambda: fleet.get_status().get("is_inventory_stale"),
-               description="status reports the restore")
+    wait_until(lambda: fleet.get_status().get("is_inventory_stale"), "status reports the restore")
     time.sleep(6)
-    result = fleet.run_ctl("finalize", check=False)
+    result = fleet.run_overlayctl("finalize", check=False)
     time.sleep(6)  # Exceeds the 5.1 s in which a format closes.
     delivered_count = count_delivered_frames(source, destination, timeout=8)
     return (result.returncode == 0 or delivered_count != 50,
@@ -42,4 +46,4 @@ def test_restore(fleet, is_control):
             "of 50 frames were delivered")
 
 
-run_test(test_restore)
+run_scenario(test_restore, ControlFleet)

@@ -11,8 +11,9 @@ import tarfile
 import tomllib
 from pathlib import Path
 
-from control_fleet import (BIN_DIRECTORY, Guest, count_delivered_frames, format_host,
-                           format_network, format_vm, run_test, wait_until)
+from control_setup import (ControlFleet, Guest, count_delivered_frames, format_host, format_network,
+                           format_vm)
+from harness import BIN_DIRECTORY, run_scenario, wait_until
 
 ARCHIVE_DIRECTORY = Path(__file__).resolve().with_name("stored_data")
 STAGE_BY_HOST = {"h1": "switched", "h2": "expanded"}
@@ -39,9 +40,12 @@ def format_inventory(release):
 def start_hosts(fleet):
     for number, name in enumerate(STAGE_BY_HOST, 1):
         fleet.start_host(name, number)
-    wait_until(lambda: all(Path("/sys/class/net", name).exists()
-                           for name in ("web", "database", "denied")),
-               description="the hosts have opened their ports")
+    wait_until(
+        lambda: all(
+            Path("/sys/class/net", name).exists() for name in ("web", "database", "denied")
+        ),
+        "the hosts have opened their ports",
+    )
 
 
 def count_frames():
@@ -52,7 +56,7 @@ def count_frames():
 
 
 def read_audit_log(fleet):
-    return json.loads(fleet.run_ctl("--json", "audit", is_quiet=True).stdout)["events"]
+    return json.loads(fleet.run_overlayctl("--json", "audit", is_quiet=True).stdout)["events"]
 
 
 def parse_entries(text):
@@ -64,16 +68,16 @@ def record_release(fleet, _):
     release = subprocess.check_output([BIN_DIRECTORY / "overlayd", "--version"],
                                       text=True).split()[-1]
     fleet.start_control_plane()
-    fleet.apply_inventory(format_inventory(release))
+    fleet.apply_text(format_inventory(release))
     start_hosts(fleet)
     for name, stage in STAGE_BY_HOST.items():
-        fleet.run_ctl("stage", stage, "--hosts", name, "--wait", "--accept-mtu-reduction")
+        fleet.run_overlayctl("stage", stage, "--hosts", name, "--wait", "--accept-mtu-reduction")
     assert count_frames() == [FRAME_COUNT, 0]
     (fleet.directory / "export.toml").write_text(fleet.export_inventory())
     (fleet.directory / "audit.json").write_text(json.dumps(read_audit_log(fleet)))
     fleet.kill_controllers()
     for name in STAGE_BY_HOST:
-        fleet.kill_host(name)
+        fleet.get_host(name).kill_daemon()
     fleet.etcd.terminate()
     fleet.etcd.wait()
     ARCHIVE_DIRECTORY.mkdir(exist_ok=True)
@@ -84,7 +88,7 @@ def record_release(fleet, _):
 
 
 def check_release(fleet, release):
-    """Returns the result for run_test()."""
+    """Returns the result for run_scenario()."""
     with tarfile.open(ARCHIVE_DIRECTORY / f"{release}.tar.xz") as archive:
         archive.extractall(fleet.directory)
     stored_export = (fleet.directory / "export.toml").read_text()
@@ -98,7 +102,7 @@ def check_release(fleet, release):
                                       for name, stage in STAGE_BY_HOST.items())
 
     fleet.start_control_plane()
-    fleet.run_ctl("wait", "--connected")
+    fleet.run_overlayctl("wait", "--connected")
     checks["etcd's inventory"] = (
         parse_entries(fleet.export_inventory()) == parse_entries(stored_export))
     checks["etcd's targets"] = all(fleet.get_host_states()[name]["target"] == stage
@@ -108,11 +112,11 @@ def check_release(fleet, release):
 
     fleet.kill_controllers()
     for name in STAGE_BY_HOST:
-        fleet.kill_host(name)
+        fleet.get_host(name).kill_daemon()
         shutil.rmtree(fleet.directory / name)
     fleet.destroy_etcd()
     fleet.start_control_plane()
-    fleet.apply_inventory(stored_export)
+    fleet.apply_text(stored_export)
     start_hosts(fleet)
     checks["the inventory file"] = (
         parse_entries(fleet.export_inventory()) == parse_entries(stored_export))
@@ -122,4 +126,4 @@ def check_release(fleet, release):
 
 
 if __name__ == "__main__":
-    run_test(record_release)
+    run_scenario(record_release, ControlFleet)

@@ -6,7 +6,8 @@
 """
 import subprocess
 
-from control_fleet import format_host, format_network, format_vm, run_test
+from control_setup import ControlFleet, format_host, format_network, format_vm
+from harness import run_scenario
 
 
 def test_wait(fleet, is_control):
@@ -15,14 +16,14 @@ def test_wait(fleet, is_control):
     subprocess.run(["ip", "-batch", "-"], text=True, check=True, input="".join(
         f"link add vm{number} type bridge\n" for number in [*numbers, 200]))
     fleet.start_control_plane()
-    fleet.apply_inventory(format_host("h1", 1) + format_network("shop", 100) + "".join(
+    fleet.apply_text(format_host("h1", 1) + format_network("shop", 100) + "".join(
         format_vm(f"vm{number}", "shop", "h1", number) for number in numbers))
     fleet.start_host("h1", 1)
-    fleet.run_ctl("wait", check=False)
+    fleet.run_overlayctl("wait", check=False)
     result = fleet.add_vm("vm200", "shop", "h1", 200, "--wait", check=False, timeout=10)
     return (result.returncode == 0,
             f"with {failed_count} failed ports, vm add --wait exited {result.returncode} for a "
             "port that cannot be created")
 
 
-run_test(test_wait)
+run_scenario(test_wait, ControlFleet)
