@@ -14,8 +14,8 @@ import struct
 import time
 from pathlib import Path
 
-from device_fleet import (BIN_DIRECTORY, LIBC, Fleet, SetupError, count_ping_replies,
-                          enter_namespace, format_vm, run_in_private_namespaces, wait_until)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import BIN_DIRECTORY, LIBC, SetupError, enter_namespace, run_isolated, wait_until
 
 SYS_SETNS = 308
 PR_SET_SECCOMP = 22
@@ -45,16 +45,19 @@ def start_restricted_host(fleet, unit_paths):
     namespaces = read_unit_values(unit_paths, "RestrictNamespaces")
     allows_setns = not namespaces or "net" in namespaces or namespaces[-1] in ("no", "false")
     with enter_namespace("h1"):
-        fleet.start_process(
-            "h1", ["setpriv", f"--bounding-set=-all{capabilities}", BIN_DIRECTORY / "overlayd",
-                   "--config", fleet.directory / "h1/overlayd.toml"],
-            preexec_fn=None if allows_setns else install_setns_filter)
+        fleet.get_host("h1").launch_command(
+            [
+                "setpriv", f"--bounding-set=-all{capabilities}", BIN_DIRECTORY / "overlayd",
+                "--config", fleet.directory / "h1/overlayd.toml",
+            ],
+            preexec_fn=None if allows_setns else install_setns_filter,
+        )
     wait_until(functools.partial(is_host_live, fleet), "h1 is live")
 
 
 def is_host_live(fleet):
     try:
-        return fleet.get_status(1)["is_live"]
+        return fleet.get_host(1).get_status()["is_live"]
     except SetupError:
         return False
 
@@ -63,21 +66,21 @@ def run_test(is_control):
     unit_paths = ["packaging/systemd/overlayd.service"]
     if not is_control:
         unit_paths.append("packaging/examples/adoption.conf")
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2)])
     start_restricted_host(fleet, unit_paths)
-    fleet.start_host(2)
+    fleet.get_host(2).start_daemon()
     fleet.attach_guest(1, 1, moves_device=True)
     fleet.attach_guest(2, 2)
     time.sleep(1.5)
     if count_ping_replies(2, 1) != 5:
         raise SetupError("vm2 does not reach vm1 before the stop")
-    fleet.stop_host(1, signal.SIGTERM)
+    fleet.get_host(1).stop_daemon(signal.SIGTERM)
     start_restricted_host(fleet, unit_paths)
     time.sleep(5)
     reply_count = count_ping_replies(2, 1, 10)
     print(f"{'OK' if reply_count else 'BUG'}: {reply_count} of 10 pings answered 5 s after the "
-          f"start, status error {fleet.get_status(1).get('error')!r}")
+          f"start, status error {fleet.get_host(1).get_status().get('error')!r}")
     return int(reply_count == 0)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -11,19 +11,24 @@ import socket
 import struct
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, get_vm_mac,
-                          open_socket, run_command, run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, format_mac, open_socket, run_isolated, run_shell
 
 DATAGRAM_COUNT = 10
 ETHER_TYPE = 0x88B6
 
 
 def attach_bridged_guest():
-    run_command("ip netns add vm1")
-    run_command("ip link add bridge1 up type bridge; ip link set tap1 master bridge1; "
-                "ip link add veth1 up master bridge1 type veth peer name eth0 netns vm1", "h1")
-    run_command(f"ip link set eth0 address {get_vm_mac(1)} up; "
-                "ip address add 10.0.0.1/24 dev eth0", "vm1")
+    run_shell("ip netns add vm1")
+    run_shell(
+        "ip link add bridge1 up type bridge; ip link set tap1 master bridge1; "
+        "ip link add veth1 up master bridge1 type veth peer name eth0 netns vm1",
+        "h1",
+    )
+    run_shell(
+        f"ip link set eth0 address {format_mac(1)} up; " "ip address add 10.0.0.1/24 dev eth0",
+        "vm1",
+    )
 
 
 def count_messages(receiver):
@@ -35,8 +40,9 @@ def count_messages(receiver):
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, "a"), format_vm(2, 2, "a"), format_vm(3, 1, "b"),
-                      format_vm(4, 2, "b")])
+    fleet = DeviceFleet(
+        2, [format_vm(1, 1, "a"), format_vm(2, 2, "a"), format_vm(3, 1, "b"), format_vm(4, 2, "b")]
+    )
     fleet.start_hosts()
     if is_control:
         fleet.attach_guest(1, 1)
@@ -51,11 +57,14 @@ def run_test(is_control):
     other_guest = open_socket("vm3", socket.AF_PACKET, socket.SOCK_RAW)
     other_guest.bind(("eth0", ETHER_TYPE))
     # The first address is only for ARP, because h1 answers no request from its peer's address.
-    run_command("ip address add 192.0.2.99/24 dev eth0; ip address add 192.0.2.2/32 dev eth0; "
-                "sysctl -qw net.ipv4.conf.eth0.arp_announce=2", "vm1")
+    run_shell(
+        "ip address add 192.0.2.99/24 dev eth0; ip address add 192.0.2.2/32 dev eth0; "
+        "sysctl -qw net.ipv4.conf.eth0.arp_announce=2",
+        "vm1",
+    )
     sender = open_socket("vm1", socket.AF_INET, socket.SOCK_DGRAM)
     sender.bind(("192.0.2.2", 0))
-    macs = bytes.fromhex((get_vm_mac(3) + get_vm_mac(4)).replace(":", ""))
+    macs = bytes.fromhex((format_mac(3) + format_mac(4)).replace(":", ""))
     packet = struct.pack("!II", 8 << 24, 200 << 8) + macs + struct.pack("!H", ETHER_TYPE)
     for _ in range(DATAGRAM_COUNT):
         sender.sendto(b"from vm1", ("192.0.2.1", 9000))
@@ -69,4 +78,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -10,20 +10,25 @@ import signal
 import socket
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, get_vm_mac,
-                          open_socket, run_command, run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, format_mac, open_socket, run_isolated, run_shell
 
 DATAGRAM_COUNT = 10
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2)])
     fleet.start_hosts()
-    run_command("ip netns add vm1")
-    run_command("ip link add bridge1 up type bridge; ip link set tap1 master bridge1; "
-                "ip link add veth1 up master bridge1 type veth peer name eth0 netns vm1", "h1")
-    run_command(f"ip link set eth0 address {get_vm_mac(1)} up; "
-                "ip address add 10.0.0.1/24 dev eth0", "vm1")
+    run_shell("ip netns add vm1")
+    run_shell(
+        "ip link add bridge1 up type bridge; ip link set tap1 master bridge1; "
+        "ip link add veth1 up master bridge1 type veth peer name eth0 netns vm1",
+        "h1",
+    )
+    run_shell(
+        f"ip link set eth0 address {format_mac(1)} up; " "ip address add 10.0.0.1/24 dev eth0",
+        "vm1",
+    )
     fleet.attach_guest(2, 2)
     if count_ping_replies(1, 2) == 0:
         raise SetupError("vm1 does not reach vm2")
@@ -31,8 +36,8 @@ def run_test(is_control):
     service = open_socket("h1", socket.AF_INET, socket.SOCK_DGRAM)
     service.bind(("192.0.2.1", 9000))
     if not is_control:
-        fleet.stop_host(1, signal.SIGTERM)
-    run_command("ip address add 192.0.2.99/24 dev eth0", "vm1")
+        fleet.get_host(1).stop_daemon(signal.SIGTERM)
+    run_shell("ip address add 192.0.2.99/24 dev eth0", "vm1")
     sender = open_socket("vm1", socket.AF_INET, socket.SOCK_DGRAM)
     for _ in range(DATAGRAM_COUNT):
         sender.sendto(b"from vm1", ("192.0.2.1", 9000))
@@ -47,4 +52,4 @@ def run_test(is_control):
     return int(received_count != 0)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

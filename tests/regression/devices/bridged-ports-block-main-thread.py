@@ -8,7 +8,8 @@ import os
 import time
 from pathlib import Path
 
-from device_fleet import Fleet, run_command, run_in_private_namespaces
+from devices_setup import DeviceFleet
+from harness import run_isolated, run_shell
 
 PORT_COUNT = 300
 MAX_CPU_SHARE = 0.5
@@ -25,21 +26,23 @@ def read_cpu_seconds(pid):
 
 
 def run_test(is_control):
-    fleet = Fleet(1, map(format_tap_vm, range(PORT_COUNT)))
-    run_command("sysctl -qw net.ipv6.conf.default.disable_ipv6=1", "h1")
+    fleet = DeviceFleet(1, map(format_tap_vm, range(PORT_COUNT)))
+    run_shell("sysctl -qw net.ipv6.conf.default.disable_ipv6=1", "h1")
     fleet.start_hosts()
     commands = [f"link add bridge{index} up type bridge" for index in range(PORT_COUNT)]
     if not is_control:
         commands += [f"link set tap{index} master bridge{index}" for index in range(PORT_COUNT)]
     (fleet.directory / "commands").write_text("\n".join(commands) + "\n")
-    run_command(f"ip -batch {fleet.directory}/commands", "h1")
+    run_shell(f"ip -batch {fleet.directory}/commands", "h1")
     time.sleep(12)
-    pid = fleet.processes["h1"].pid
+    pid = fleet.get_host("h1").daemon.pid
     start_time, start_cpu_seconds = time.monotonic(), read_cpu_seconds(pid)
     delays, outputs = [], set()
     for limit in (100, 200):
         command_time = time.monotonic()
-        outputs.add(fleet.run_overlayctl(f"vm set vm1 --rate-limit-mbit {limit} --wait", False))
+        outputs.add(
+            fleet.run_overlayctl_line(f"vm set vm1 --rate-limit-mbit {limit} --wait", False)
+        )
         delays.append(round(time.monotonic() - command_time, 2))
     time.sleep(3)
     cpu_share = (read_cpu_seconds(pid) - start_cpu_seconds) / (time.monotonic() - start_time)
@@ -49,4 +52,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -10,8 +10,8 @@ import subprocess
 import threading
 import time
 
-from device_fleet import BIN_DIRECTORY, Fleet, SetupError, format_vm, run_in_private_namespaces
-from virtio_driver import VirtioDriver
+from devices_setup import DeviceFleet, connect_driver, format_vm
+from harness import BIN_DIRECTORY, SetupError, run_isolated
 
 FRAME_COUNT = 10000
 CAPTURE_DURATION_S = 6
@@ -19,9 +19,9 @@ PCAP_HEADER_SIZE = 24
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
+    fleet = DeviceFleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
     fleet.start_hosts()
-    driver = VirtioDriver(fleet.get_socket_path(1, 1))
+    driver = connect_driver(fleet.get_socket_path(1, 1))
     capture = subprocess.Popen(
         [BIN_DIRECTORY / "overlayd", "--config", fleet.directory / "h1/overlayd.toml", "capture",
          "vm1", "--seconds", str(CAPTURE_DURATION_S)],
@@ -45,4 +45,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -11,8 +11,8 @@ import socket
 import struct
 import time
 
-from device_fleet import (Fleet, format_vm, open_socket, run_command, run_in_private_namespaces,
-                          wait_until)
+from devices_setup import DeviceFleet, format_vm
+from harness import open_socket, run_isolated, run_shell, wait_until
 
 BRIDGE_MAC = "029900000001"
 SOURCE_MAC = "020000000001"
@@ -40,10 +40,10 @@ def open_sender(namespace):
 
 
 def add_guest(name):
-    run_command(f"ip netns add {name}")
-    run_command(f"ip link add {name} up master br0 type veth peer name eth0 netns {name}", "h1")
-    run_command("ip link set eth0 up", name)
-    wait_until(lambda: "forwarding" in run_command(f"bridge link show dev {name}", "h1"),
+    run_shell(f"ip netns add {name}")
+    run_shell(f"ip link add {name} up master br0 type veth peer name eth0 netns {name}", "h1")
+    run_shell("ip link set eth0 up", name)
+    wait_until(lambda: "forwarding" in run_shell(f"bridge link show dev {name}", "h1"),
                f"the port of {name} forwards")
 
 
@@ -56,26 +56,31 @@ def send_guest_frames(name, phase):
 
 
 def run_test(is_control):
-    fleet = Fleet(1, [format_vm(1, 1)])
+    fleet = DeviceFleet(1, [format_vm(1, 1)])
     fleet.start_hosts()
-    run_command("ip netns add lan")
-    run_command("ip link add br0 address 02:99:00:00:00:01 up type bridge mcast_snooping 0; "
-                "ip link add wire0 up type veth peer name eth0 netns lan; "
-                "ip link add link wire0 name lan0 up master br0 type macvlan mode passthru", "h1")
-    run_command("ip link set eth0 up", "lan")
+    run_shell("ip netns add lan")
+    run_shell(
+        "ip link add br0 address 02:99:00:00:00:01 up type bridge mcast_snooping 0; "
+        "ip link add wire0 up type veth peer name eth0 netns lan; "
+        "ip link add link wire0 name lan0 up master br0 type macvlan mode passthru",
+        "h1",
+    )
+    run_shell("ip link set eth0 up", "lan")
     add_guest("early")
-    wait_until(lambda: "forwarding" in run_command("bridge link show dev lan0", "h1"),
+    wait_until(lambda: "forwarding" in run_shell("bridge link show dev lan0", "h1"),
                "the LAN port forwards")
-    run_command("ip link set tap1 master br0", "h1")
-    wait_until(lambda: "drop" in run_command("nft list table arp overlayd-guests", "h1",
-                                             check=False), "the bridge is closed")
+    run_shell("ip link set tap1 master br0", "h1")
+    wait_until(
+        lambda: "drop" in run_shell("nft list table arp overlayd-guests", "h1", check=False),
+        "the bridge is closed",
+    )
     service = open_socket("h1", socket.AF_INET, socket.SOCK_DGRAM)
     service.bind(("192.0.2.1", 9000))
     lldp_agent = open_socket("h1", socket.AF_PACKET, socket.SOCK_RAW, 0)
     lldp_agent.bind(("early", ETHER_TYPE_LLDP))
     send_guest_frames("early", "running")
     if not is_control:
-        fleet.stop_host(1, signal.SIGTERM)
+        fleet.get_host(1).stop_daemon(signal.SIGTERM)
     add_guest("late")
     for name in ("early", "late"):
         send_guest_frames(name, "later")
@@ -90,11 +95,11 @@ def run_test(is_control):
     with contextlib.suppress(BlockingIOError):
         while True:
             labels.append(service.recv(100).decode())
-    has_neighbor = "10.0.0.1" in run_command("ip neighbor", "h1")
+    has_neighbor = "10.0.0.1" in run_shell("ip neighbor", "h1")
     is_bug = labels != ["lan"] or has_neighbor or lldp_packet_type != socket.PACKET_MULTICAST
     print(f"{'BUG' if is_bug else 'OK'}: the host received {len(labels)} datagrams, such as "
           f"{labels[:5]}, and LLDP with packet type {lldp_packet_type}; ARP: {has_neighbor}")
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -9,19 +9,20 @@ import select
 import signal
 import time
 
-from device_fleet import Fleet, format_vm, run_in_private_namespaces
+from devices_setup import DeviceFleet, format_vm
+from harness import run_isolated
 from device_keeper import connect_guest, send_request, wait_for_checkpoint
 
 ANSWERED_DURATION_S = 5
 
 
 def run_test(is_control):
-    fleet = Fleet(1, [format_vm(1, 1, port="vhost-user")])
+    fleet = DeviceFleet(1, [format_vm(1, 1, port="vhost-user")])
     fleet.start_hosts()
     driver = connect_guest(fleet)
     wait_for_checkpoint(fleet)
     deadline = time.monotonic() + ANSWERED_DURATION_S
-    fleet.stop_host(1, signal.SIGTERM if is_control else signal.SIGKILL)
+    fleet.get_host(1).stop_daemon(signal.SIGTERM if is_control else signal.SIGKILL)
     driver.connection.settimeout(1)
     while time.monotonic() < deadline:
         try:
@@ -38,4 +39,4 @@ def run_test(is_control):
     return int(not is_closed)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -7,8 +7,9 @@ import socket
 import struct
 from pathlib import Path
 
-from device_fleet import SetupError, get_vm_mac, open_socket, wait_until
-from virtio_driver import GET_FEATURES, VirtioDriver
+from devices_setup import connect_driver
+from harness import SetupError, format_mac, open_socket, wait_until
+from harness.vhost_user import Request
 
 SET_PROTOCOL_FEATURES, PROTOCOL_FEATURE_RARP = 16, 1 << 2
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
@@ -35,7 +36,7 @@ def freeze_process(pid):
     os.waitpid(pid, 0)
 
 
-def send_request(driver, request=GET_FEATURES, payload=b""):
+def send_request(driver, request=Request.GET_FEATURES, payload=b""):
     """Returns the reply's payload, or None if the connection is closed."""
     with contextlib.suppress(ConnectionError):
         driver.connection.send(struct.pack("<III", request, 1, len(payload)) + payload)
@@ -45,7 +46,7 @@ def send_request(driver, request=GET_FEATURES, payload=b""):
 
 def connect_guest(fleet):
     """Connects vm1 on h1, and negotiates as QEMU does."""
-    driver = VirtioDriver(fleet.get_socket_path(1, 1))
+    driver = connect_driver(fleet.get_socket_path(1, 1))
     driver.connection.settimeout(10)
     driver.connection.send(struct.pack("<IIIQ", SET_PROTOCOL_FEATURES, 1, 8, PROTOCOL_FEATURE_RARP))
     send_request(driver)
@@ -54,7 +55,7 @@ def connect_guest(fleet):
 
 def wait_for_checkpoint(fleet):
     """Returns once h1's keeper has a checkpoint that follows the last answered request."""
-    fleet.get_status(1)
+    fleet.get_host(1).get_status()
     # After these round trips, the keeper has received and closed any obsolete one.
     for _ in range(3):
         with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as keeper:
@@ -66,7 +67,7 @@ def wait_for_checkpoint(fleet):
 
 
 def make_frames(source_number, destination_number, count=100):
-    header = f"{get_vm_mac(destination_number)}{get_vm_mac(source_number)}{ETHER_TYPE:x}"
+    header = f"{format_mac(destination_number)}{format_mac(source_number)}{ETHER_TYPE:x}"
     return [bytes.fromhex(header.replace(":", "")) + os.urandom(50) for _ in range(count)]
 
 

@@ -8,7 +8,8 @@ import socket
 import struct
 import time
 
-from device_fleet import Fleet, format_vm, open_socket, run_in_private_namespaces
+from devices_setup import DeviceFleet, format_vm
+from harness import open_socket, run_isolated
 
 DATAGRAM_COUNT = 1000
 MORE_FRAGMENTS = 0x2000
@@ -16,7 +17,7 @@ ETHERNET_HEADER = bytes.fromhex("01005e010203 020000000001 0800")
 
 
 def run_test(is_control):
-    fleet = Fleet(1, [format_vm(1, 1), format_vm(2, 1)])
+    fleet = DeviceFleet(1, [format_vm(1, 1), format_vm(2, 1)])
     fleet.start_hosts()
     sender = open_socket("h1", socket.AF_PACKET, socket.SOCK_RAW, 0)
     sender.bind(("tap1", 0))
@@ -26,7 +27,7 @@ def run_test(is_control):
                              10, 0, 0, 1, 224, 1, 2, 3)
         sender.send(ETHERNET_HEADER + header + bytes(80))
     time.sleep(1)
-    status = fleet.get_status(1)
+    status = fleet.get_host(1).get_status()
     port = next(port for port in status["ports"] if "vm2" in port.values())
     drop_count = status["counters"]["drop_incomplete_datagram"]
     is_bug = port["received_drops"] < drop_count
@@ -35,4 +36,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -7,34 +7,38 @@ vm1's TAP device to br0. With --control, the address is permanent.
 
 import time
 
-from device_fleet import Fleet, SetupError, format_vm, run_command, run_in_private_namespaces
+from devices_setup import DeviceFleet, format_vm
+from harness import SetupError, run_isolated, run_shell
 
 REQUEST_COUNT = 5
 
 
 def count_host_replies():
-    output = run_command(f"ping -c {REQUEST_COUNT} -i 0.2 -W 1 fd01::1", "lan", check=False)
+    output = run_shell(f"ping -c {REQUEST_COUNT} -i 0.2 -W 1 fd01::1", "lan", check=False)
     return output.count("bytes from")
 
 
 def run_test(is_control):
-    fleet = Fleet(1, [format_vm(1, 1)])
+    fleet = DeviceFleet(1, [format_vm(1, 1)])
     fleet.start_hosts()
     lifetime = "" if is_control else "valid_lft 3600 preferred_lft 3600"
-    run_command("ip netns add lan")
-    run_command("ip link add br0 address 02:99:00:00:00:01 up type bridge; "
-                "ip link add lan0 up master br0 type veth peer name eth0 netns lan; "
-                f"ip address add fd01::1/64 dev br0 nodad {lifetime}", "h1")
-    run_command("ip link set eth0 up; ip address add fd01::2/64 dev eth0 nodad", "lan")
+    run_shell("ip netns add lan")
+    run_shell(
+        "ip link add br0 address 02:99:00:00:00:01 up type bridge; "
+        "ip link add lan0 up master br0 type veth peer name eth0 netns lan; "
+        f"ip address add fd01::1/64 dev br0 nodad {lifetime}",
+        "h1",
+    )
+    run_shell("ip link set eth0 up; ip address add fd01::2/64 dev eth0 nodad", "lan")
     time.sleep(2)
     if count_host_replies() == 0:
         raise SetupError("the LAN does not reach h1 before tap1 joins br0")
-    run_command("ip link set tap1 master br0", "h1")
+    run_shell("ip link set tap1 master br0", "h1")
     time.sleep(2.5)
     reply_count = count_host_replies()
     print(f"{'OK' if reply_count else 'BUG'}: h1 answered {reply_count} of {REQUEST_COUNT} pings "
-          f"from its LAN; status error {fleet.get_status(1).get('error')!r}")
+          f"from its LAN; status error {fleet.get_host(1).get_status().get('error')!r}")
     return int(reply_count == 0)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -11,8 +11,8 @@ import signal
 import time
 from pathlib import Path
 
-from device_fleet import (BIN_DIRECTORY, Fleet, SetupError, count_ping_replies, format_vm,
-                          run_in_private_namespaces, wait_until)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import BIN_DIRECTORY, SetupError, run_isolated, wait_until
 
 
 def find_keeper_pids():
@@ -29,13 +29,13 @@ def find_keeper_pids():
 
 def run_test(is_control):
     def start_restricted_host():
-        fleet.start_service("h1", [
+        fleet.get_host("h1").start_command([
             "nsenter", "--net=/run/netns/h1", "setpriv", "--bounding-set=-all,+net_admin,+net_raw",
             BIN_DIRECTORY / "overlayd", "--config", fleet.directory / "h1/overlayd.toml"])
 
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2)])
     start_restricted_host()
-    fleet.start_host(2)
+    fleet.get_host(2).start_daemon()
     fleet.attach_guest(1, 1, moves_device=True)
     fleet.attach_guest(2, 2)
     wait_until(find_keeper_pids, "the keeper runs")
@@ -44,15 +44,15 @@ def run_test(is_control):
     if not is_control:
         os.kill(find_keeper_pids()[0], signal.SIGTERM)
     time.sleep(8)
-    earlier_error = fleet.get_status(1).get("error")
-    fleet.stop_host(1, signal.SIGTERM)
+    earlier_error = fleet.get_host(1).get_status().get("error")
+    fleet.get_host(1).stop_daemon(signal.SIGTERM)
     start_restricted_host()
     time.sleep(3)
     reply_count = count_ping_replies(2, 1, 10)
     print(f"{'OK' if reply_count else 'BUG'}: {reply_count} of 10 pings answered after the start; "
           f"status error {earlier_error!r} before the stop, and "
-          f"{fleet.get_status(1).get('error')!r} after the start")
+          f"{fleet.get_host(1).get_status().get('error')!r} after the start")
     return int(reply_count == 0)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -8,9 +8,8 @@ their queues, and then stops. h1 is handed over twice. --control sends no oversi
 import socket
 import time
 
-from device_fleet import (DatagramStream, Fleet, SetupError, count_ping_replies, format_vm,
-                          run_in_private_namespaces)
-from virtio_driver import VirtioDriver
+from devices_setup import DatagramStream, DeviceFleet, connect_driver, count_ping_replies, format_vm
+from harness import SetupError, run_isolated
 
 SUBSCRIBER_COUNT = 16
 FRAME_COUNT = 14000
@@ -21,14 +20,19 @@ MAX_DELAY_MS = 60
 def measure_handover_delay(fleet):
     stream = DatagramStream(1, 2)
     time.sleep(0.3)
-    fleet.hand_over_host(1)
+    fleet.get_host(1).hand_over()
     time.sleep(0.3)
     return stream.finish_stream()["max_delay_ms"]
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2), format_vm(3, 1, "b", "vhost-user"),
-                      format_vm(4, 2, "b")])
+    fleet = DeviceFleet(
+        2,
+        [
+            format_vm(1, 1), format_vm(2, 2), format_vm(3, 1, "b", "vhost-user"),
+            format_vm(4, 2, "b"),
+        ],
+    )
     fleet.start_hosts()
     fleet.attach_guest(1, 1)
     fleet.attach_guest(2, 2)
@@ -37,7 +41,7 @@ def run_test(is_control):
     subscribers = [socket.socket(socket.AF_UNIX) for _ in range(SUBSCRIBER_COUNT)]
     for subscriber in subscribers:
         subscriber.connect(f"{fleet.directory}/h1/run/events.sock")
-    driver = VirtioDriver(fleet.get_socket_path(3, 1))
+    driver = connect_driver(fleet.get_socket_path(3, 1))
     frame = bytes.fromhex("02000000000402000000000388b6").ljust(1000 if is_control else 1700, b"x")
     for index in range(FRAME_COUNT):
         driver.send_frame(frame)
@@ -50,4 +54,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -9,18 +9,18 @@ The underlay's MTU toward h2 falls to 1,300 bytes without any signal. vm1 then s
 import select
 import socket
 
-from device_fleet import (Fleet, SetupError, format_vm, open_socket, run_command,
-                          run_in_private_namespaces)
+from devices_setup import DeviceFleet, format_vm
+from harness import SetupError, open_socket, run_isolated, run_shell
 from small_buffers import IP_MTU_DISCOVER, IP_PMTUDISC_DONT
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2)])
     # A bridge checks no size of a packet that is still to be segmented.
-    run_command("ethtool -K eth0 tx off", "h1")
+    run_shell("ethtool -K eth0 tx off", "h1")
     lower_mtu = "ip link set uplink2 mtu 1300"
     if is_control:
-        run_command(lower_mtu)
+        run_shell(lower_mtu)
     fleet.start_hosts()
     fleet.attach_guest(1, 1)
     fleet.attach_guest(2, 2)
@@ -37,11 +37,11 @@ def run_test(is_control):
 
     if not is_delivered():
         raise SetupError("vm1 does not reach vm2")
-    run_command(lower_mtu)
+    run_shell(lower_mtu)
     is_bug = not is_delivered()
     print(f"{'BUG: the datagram was lost' if is_bug else 'OK: the datagram arrived'}; h1 has "
-          f"{fleet.get_nonzero_counters(1)}")
+          f"{fleet.get_host(1).get_counters()}")
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -10,21 +10,27 @@ import signal
 import socket
 import time
 
-from device_fleet import (Fleet, format_vm, open_socket, run_command, run_in_private_namespaces,
-                          wait_until)
+from devices_setup import DeviceFleet, format_vm
+from harness import open_socket, run_isolated, run_shell, wait_until
 
 
 def run_test(is_control):
-    fleet = Fleet(1, [format_vm(1, 1)])
+    fleet = DeviceFleet(1, [format_vm(1, 1)])
     fleet.start_hosts()
-    run_command("ip netns add vm1")
-    run_command("ip link add bridge1 address 02:99:00:00:00:01 up type bridge; "
-                "ip link add veth1 up master bridge1 type veth peer name eth0 netns vm1; "
-                "ip link set tap1 master bridge1", "h1")
-    run_command("ip link set eth0 up; ip address add 192.0.2.99/24 dev eth0; "
-                "ip neighbor add 192.0.2.1 lladdr 02:99:00:00:00:01 dev eth0", "vm1")
-    wait_until(lambda: "arp overlayd-guests\n" in run_command("nft list tables", "h1")
-               and run_command("bridge link", "h1").count("forwarding") == 2, "bridge1 is closed")
+    run_shell("ip netns add vm1")
+    run_shell(
+        "ip link add bridge1 address 02:99:00:00:00:01 up type bridge; "
+        "ip link add veth1 up master bridge1 type veth peer name eth0 netns vm1; "
+        "ip link set tap1 master bridge1",
+        "h1",
+    )
+    run_shell(
+        "ip link set eth0 up; ip address add 192.0.2.99/24 dev eth0; "
+        "ip neighbor add 192.0.2.1 lladdr 02:99:00:00:00:01 dev eth0",
+        "vm1",
+    )
+    wait_until(lambda: "arp overlayd-guests\n" in run_shell("nft list tables", "h1")
+               and run_shell("bridge link", "h1").count("forwarding") == 2, "bridge1 is closed")
     time.sleep(1.5)
     service = open_socket("h1", socket.AF_INET, socket.SOCK_DGRAM)
     service.bind(("192.0.2.1", 9000))
@@ -38,19 +44,19 @@ def run_test(is_control):
         except TimeoutError:
             return False
 
-    fleet.stop_host(1, signal.SIGTERM)
+    fleet.get_host(1).stop_daemon(signal.SIGTERM)
     for _ in range(30):
         if not is_control:
-            run_command("nft flush ruleset", "h1")
+            run_shell("nft flush ruleset", "h1")
         if is_host_reachable():
             print("BUG: h1's service got a datagram from vm1")
             return 1
-    run_command("ip address add 198.51.100.1/24 dev bridge1", "h1")
+    run_shell("ip address add 198.51.100.1/24 dev bridge1", "h1")
     wait_until(is_host_reachable, "an address opens bridge1")
-    wait_until(lambda: "overlayd-guests-" not in run_command("nft list tables", "h1"),
+    wait_until(lambda: "overlayd-guests-" not in run_shell("nft list tables", "h1"),
                "the device keeper has ended")
     print("OK: bridge1 was closed until it got an address")
     return 0
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -9,29 +9,35 @@ import json
 import socket
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, enter_namespace, format_vm,
-                          get_vm_mac, open_socket, run_command, run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, enter_namespace, format_mac, open_socket, run_isolated, run_shell
 
 SERVICE_PORT = 2222
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, extra_lines="" if is_control else "is_gateway = true"),
-                      format_vm(2, 2)])
+    fleet = DeviceFleet(
+        2, [format_vm(1, 1, extra_lines="" if is_control else "is_gateway = true"), format_vm(2, 2)]
+    )
     fleet.start_hosts()
     fleet.attach_guest(2, 2)
-    run_command("ip link set eth0 allmulticast on", "vm2")
+    run_shell("ip link set eth0 allmulticast on", "vm2")
     sniffer = open_socket("vm2", socket.AF_PACKET, socket.SOCK_RAW, socket.htons(0x86DD))
-    run_command("ip netns add vm1")
-    run_command("ip link add bridge1 type bridge; ip link set tap1 master bridge1; "
-                "ip link add guest1 up master bridge1 type veth peer name eth0 netns vm1; "
-                "ip link set bridge1 up", "h1")
-    run_command(f"ip link set eth0 address {get_vm_mac(1)} up; "
-                "ip address add 10.0.0.1/24 dev eth0", "vm1")
+    run_shell("ip netns add vm1")
+    run_shell(
+        "ip link add bridge1 type bridge; ip link set tap1 master bridge1; "
+        "ip link add guest1 up master bridge1 type veth peer name eth0 netns vm1; "
+        "ip link set bridge1 up",
+        "h1",
+    )
+    run_shell(
+        f"ip link set eth0 address {format_mac(1)} up; " "ip address add 10.0.0.1/24 dev eth0",
+        "vm1",
+    )
     time.sleep(4)
     if count_ping_replies(2, 1) == 0:
         raise SetupError("vm2 does not reach vm1")
-    bridge = json.loads(run_command("ip -json address show bridge1", "h1"))[0]
+    bridge = json.loads(run_shell("ip -json address show bridge1", "h1"))[0]
     if not bridge["addr_info"]:
         print("OK: the bridge has no link-local address")
         return 0
@@ -46,7 +52,7 @@ def run_test(is_control):
     service = open_socket("h1", socket.AF_INET6, socket.SOCK_STREAM)
     service.bind(("::", SERVICE_PORT))
     service.listen()
-    run_command(f"ip neighbor replace {address} lladdr {bridge['address']} dev eth0", "vm2")
+    run_shell(f"ip neighbor replace {address} lladdr {bridge['address']} dev eth0", "vm2")
     client = open_socket("vm2", socket.AF_INET6, socket.SOCK_STREAM)
     client.settimeout(3)
     with enter_namespace("vm2"):
@@ -62,4 +68,4 @@ def run_test(is_control):
     return 1
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -11,8 +11,8 @@ import signal
 import socket
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, get_vm_mac,
-                          open_socket, run_command, run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, format_mac, open_socket, run_isolated, run_shell
 
 FRAME_COUNT = 20
 ETHER_TYPE = 0x88B6
@@ -27,25 +27,25 @@ def count_frames(receiver):
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, "a"), format_vm(3, 1, "b"), format_vm(4, 2, "b")])
+    fleet = DeviceFleet(2, [format_vm(1, 1, "a"), format_vm(3, 1, "b"), format_vm(4, 2, "b")])
     fleet.start_hosts()
     fleet.attach_guest(1, 1, moves_device=True)
     fleet.attach_guest(3, 1, moves_device=True)
     fleet.attach_guest(4, 2)
     if count_ping_replies(4, 3) == 0:
         raise SetupError("network b does not carry pings")
-    run_command("ip tuntap add own0 mode tap; ip link set own0 up", "vm1")
+    run_shell("ip tuntap add own0 mode tap; ip link set own0 up", "vm1")
     if not is_control:
-        run_command("ip link property add dev own0 altname overlay-vni200-mac020000000003-1", "vm1")
-    fleet.stop_host(1, signal.SIGTERM)
-    fleet.start_host(1)
+        run_shell("ip link property add dev own0 altname overlay-vni200-mac020000000003-1", "vm1")
+    fleet.get_host(1).stop_daemon(signal.SIGTERM)
+    fleet.get_host(1).start_daemon()
     time.sleep(2)
     receivers = []
     for namespace, device in (("vm1", "own0"), ("vm3", "tap3")):
         receivers.append(open_socket(namespace, socket.AF_PACKET, socket.SOCK_RAW))
         receivers[-1].bind((device, ETHER_TYPE))
     sender = open_socket("vm4", socket.AF_PACKET, socket.SOCK_RAW)
-    frame = bytes.fromhex((get_vm_mac(3) + get_vm_mac(4)).replace(":", "") + f"{ETHER_TYPE:x}")
+    frame = bytes.fromhex((format_mac(3) + format_mac(4)).replace(":", "") + f"{ETHER_TYPE:x}")
     for _ in range(FRAME_COUNT):
         sender.sendto(frame.ljust(80, b"x"), ("eth0", 0))
     time.sleep(2)
@@ -53,8 +53,8 @@ def run_test(is_control):
     is_bug = leaked_count != 0 or delivered_count != FRAME_COUNT
     print(f"{'BUG' if is_bug else 'OK'}: of {FRAME_COUNT} frames of network b, vm1's guest got "
           f"{leaked_count} and vm3 got {delivered_count}; "
-          f"status error {fleet.get_status(1).get('error')!r}")
+          f"status error {fleet.get_host(1).get_status().get('error')!r}")
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

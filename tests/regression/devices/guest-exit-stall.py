@@ -9,8 +9,8 @@ Optional: --memory-gib=N, --end=kill|quit|poweroff.
 import sys
 import time
 
-from device_fleet import (DatagramStream, Fleet, SetupError, count_ping_replies, format_vm,
-                          run_in_private_namespaces)
+from devices_setup import DatagramStream, DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, run_isolated
 from qemu_vm import QemuVm
 
 # The promise is 10 ms. The rest is a margin for a loaded machine.
@@ -19,8 +19,13 @@ OPTIONS = dict(argument.split("=") for argument in sys.argv[1:] if "=" in argume
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2), format_vm(3, 1, "b", "vhost-user"),
-                      format_vm(4, 2, "b")])
+    fleet = DeviceFleet(
+        2,
+        [
+            format_vm(1, 1), format_vm(2, 2), format_vm(3, 1, "b", "vhost-user"),
+            format_vm(4, 2, "b"),
+        ],
+    )
     fleet.start_hosts()
     for vm_number, host_number in ((1, 1), (2, 2), (4, 2)):
         fleet.attach_guest(vm_number, host_number)
@@ -43,4 +48,4 @@ def run_test(is_control):
     return int(is_delayed)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -8,8 +8,8 @@ vm3 is a namespace with a linear firewall of 64,000 rules. vm4 sends it 3 bursts
 import socket
 import time
 
-from device_fleet import (DatagramStream, Fleet, SetupError, count_ping_replies, format_vm,
-                          open_socket, run_command, run_in_private_namespaces)
+from devices_setup import DatagramStream, DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, open_socket, run_isolated, run_shell
 
 RULE_COUNT = 64000
 BURST_COUNT = 3
@@ -24,12 +24,13 @@ def install_firewall(fleet, is_active):
                     for index in range(RULE_COUNT))
     path = fleet.directory / "firewall.nft"
     path.write_text(f"table ip firewall {{\nchain input {{\n{hook}\n{rules}}}\n}}\n")
-    run_command(f"nft -f {path}", "vm3")
+    run_shell(f"nft -f {path}", "vm3")
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2), format_vm(3, 1, "b"),
-                      format_vm(4, 2, "b")])
+    fleet = DeviceFleet(
+        2, [format_vm(1, 1), format_vm(2, 2), format_vm(3, 1, "b"), format_vm(4, 2, "b")]
+    )
     fleet.start_hosts()
     for vm_number, host_number in ((1, 1), (2, 2), (3, 1), (4, 2)):
         fleet.attach_guest(vm_number, host_number, moves_device=True)
@@ -52,4 +53,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

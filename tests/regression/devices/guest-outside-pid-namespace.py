@@ -9,9 +9,8 @@ it has ended, while a new process is admitted. --control shares the namespace.
 import multiprocessing
 import struct
 
-from device_fleet import (BIN_DIRECTORY, Fleet, SetupError, format_vm, get_vm_mac,
-                          run_in_private_namespaces, wait_until)
-from virtio_driver import VirtioDriver
+from devices_setup import DeviceFleet, connect_driver, format_vm
+from harness import BIN_DIRECTORY, SetupError, format_mac, run_isolated, wait_until
 
 GET_FEATURES = struct.pack("III", 1, 1, 0)
 
@@ -19,7 +18,7 @@ GET_FEATURES = struct.pack("III", 1, 1, 0)
 def connect_guest(socket_path):
     """Returns None if overlayd refuses the connection."""
     try:
-        driver = VirtioDriver(socket_path)
+        driver = connect_driver(socket_path)
         driver.connection.send(GET_FEATURES)
         return driver if driver.connection.recv(20) else None
     except OSError:
@@ -32,13 +31,16 @@ def serve_connection_requests(socket_path, pipe):
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, "a", "vhost-user"), format_vm(4, 2, "b", "vhost-user")])
+    fleet = DeviceFleet(2, [format_vm(1, 1, "a", "vhost-user"), format_vm(4, 2, "b", "vhost-user")])
     unshare = [] if is_control else ["unshare", "--pid", "--kill-child", "--mount-proc"]
-    fleet.start_service("h1", ["nsenter", "--net=/run/netns/h1", *unshare,
-                               BIN_DIRECTORY / "overlayd", "--config",
-                               fleet.directory / "h1/overlayd.toml"])
-    fleet.start_host(2)
-    fleet.run_overlayctl("wait")
+    fleet.get_host("h1").start_command(
+        [
+            "nsenter", "--net=/run/netns/h1", *unshare, BIN_DIRECTORY / "overlayd", "--config",
+            fleet.directory / "h1/overlayd.toml",
+        ]
+    )
+    fleet.get_host(2).start_daemon()
+    fleet.run_overlayctl_line("wait")
     socket_path = fleet.get_socket_path(1, 1)
     pipe, guest_pipe = multiprocessing.Pipe()
     guest = multiprocessing.Process(target=serve_connection_requests,
@@ -50,21 +52,27 @@ def run_test(is_control):
         return pipe.recv()
 
     wait_until(is_guest_admitted, "vm1's guest is admitted")
-    fleet.run_overlayctl("vm remove vm1")
-    fleet.run_overlayctl(f"vm add vm1 --network b --host h1 --mac {get_vm_mac(3)} "
-                         "--accept-mtu-reduction")
-    fleet.run_overlayctl("wait")
+    fleet.run_overlayctl_line("vm remove vm1")
+    fleet.run_overlayctl_line(
+        f"vm add vm1 --network b --host h1 --mac {format_mac(3)} " "--accept-mtu-reduction"
+    )
+    fleet.run_overlayctl_line("wait")
     if is_guest_admitted():
         print("BUG: network a's guest was admitted to the port of network b")
         return 1
-    wait_until(lambda: "refuses" in fleet.get_status(1).get("error", ""), "status has the refusal")
+    wait_until(
+        lambda: "refuses" in fleet.get_host(1).get_status().get("error", ""),
+        "status has the refusal",
+    )
     if connect_guest(socket_path) is None:
         raise SetupError("a new process is refused too")
     pipe.send(False)
     guest.join()
-    wait_until(lambda: not fleet.get_status(1).get("error"), "the refusal ends with the guest")
+    wait_until(
+        lambda: not fleet.get_host(1).get_status().get("error"), "the refusal ends with the guest"
+    )
     print("OK: only the guest of network a is refused")
     return 0
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -8,9 +8,9 @@ SET_MEM_TABLE, as QEMU does at each driver reload, reboot and resume. --control 
 import mmap
 import time
 
-from device_fleet import (DatagramStream, Fleet, SetupError, count_ping_replies, format_vm,
-                          run_in_private_namespaces)
-from virtio_driver import NET_HEADER_SIZE, TRANSMIT_QUEUE, VirtioDriver
+from devices_setup import DatagramStream, DeviceFleet, connect_driver, count_ping_replies, format_vm
+from harness import SetupError, run_isolated
+from harness.vhost_user import NET_HEADER_SIZE
 
 MEMORY_SIZE = 3 << 30
 MADV_POPULATE_WRITE = 23
@@ -19,12 +19,17 @@ MAX_DELAY_MS = 40
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2), format_vm(3, 1, "b", "vhost-user"),
-                      format_vm(4, 2, "b")])
+    fleet = DeviceFleet(
+        2,
+        [
+            format_vm(1, 1), format_vm(2, 2), format_vm(3, 1, "b", "vhost-user"),
+            format_vm(4, 2, "b"),
+        ],
+    )
     fleet.start_hosts()
     fleet.attach_guest(1, 1)
     fleet.attach_guest(2, 2)
-    driver = VirtioDriver(fleet.get_socket_path(3, 1), memory_size=MEMORY_SIZE)
+    driver = connect_driver(fleet.get_socket_path(3, 1), memory_size=MEMORY_SIZE)
     driver.memory.madvise(MADV_POPULATE_WRITE)
     frame = bytes.fromhex("02000000000402000000000388b6").ljust(100, b"x")
     deadline = time.monotonic() + 60
@@ -33,7 +38,7 @@ def run_test(is_control):
             if time.monotonic() > deadline:
                 raise SetupError("overlayd does not read vm3's transmit ring")
         driver.memory[address + NET_HEADER_SIZE:address + NET_HEADER_SIZE + len(frame)] = frame
-        driver.offer_buffer(TRANSMIT_QUEUE, NET_HEADER_SIZE + len(frame), address=address)
+        driver.send_buffer(NET_HEADER_SIZE + len(frame), address=address)
     if count_ping_replies(1, 2) == 0:
         raise SetupError("vm1 does not reach vm2")
     stream = DatagramStream(1, 2)
@@ -47,4 +52,4 @@ def run_test(is_control):
     return int(is_delayed)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -5,7 +5,8 @@ import os
 import struct
 import time
 
-from virtio_driver import GET_FEATURES, VirtioDriver
+from devices_setup import connect_driver
+from harness.vhost_user import Request
 
 
 def serve_connection_requests(socket_path, pipe):
@@ -13,8 +14,10 @@ def serve_connection_requests(socket_path, pipe):
     pipe.send(True)
     while pipe.recv():
         try:
-            with VirtioDriver(socket_path, memory_descriptor=memory_descriptor).connection as peer:
-                peer.send(struct.pack("III", GET_FEATURES, 1, 0))
+            with connect_driver(
+                socket_path, memory_descriptor=memory_descriptor
+            ).connection as peer:
+                peer.send(struct.pack("III", Request.GET_FEATURES, 1, 0))
                 pipe.send(bool(peer.recv(20)))
         except OSError:
             pipe.send(False)

@@ -7,7 +7,8 @@ vm1 sends the first fragments of 100 datagrams, and then their last ones. --cont
 import socket
 import struct
 
-from device_fleet import Fleet, format_vm, open_socket, run_in_private_namespaces, wait_until
+from devices_setup import DeviceFleet, format_vm
+from harness import open_socket, run_isolated, wait_until
 
 DATAGRAM_COUNT = 100
 MORE_FRAGMENTS = 0x2000
@@ -16,7 +17,7 @@ ETHERNET_HEADER = bytes.fromhex("01005e010203 020000000001 0800")
 
 
 def run_test(is_control):
-    fleet = Fleet(1, [format_vm(1, 1), format_vm(2, 1)])
+    fleet = DeviceFleet(1, [format_vm(1, 1), format_vm(2, 1)])
     fleet.start_hosts()
     sender = open_socket("h1", socket.AF_PACKET, socket.SOCK_RAW, 0)
     sender.bind(("tap1", 0))
@@ -27,7 +28,9 @@ def run_test(is_control):
         return sender.send(ETHERNET_HEADER + header + bytes(PAYLOAD_SIZE))
 
     def get_port():
-        return next(port for port in fleet.get_status(1)["ports"] if "vm2" in port.values())
+        return next(
+            port for port in fleet.get_host(1).get_status()["ports"] if "vm2" in port.values()
+        )
 
     for number in range(DATAGRAM_COUNT):
         send_packet(number, MORE_FRAGMENTS)
@@ -47,4 +50,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -11,8 +11,8 @@ import socket
 import threading
 import time
 
-from device_fleet import (DatagramStream, Fleet, SetupError, count_ping_replies, format_vm,
-                          open_socket, run_in_private_namespaces)
+from devices_setup import DatagramStream, DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, open_socket, run_isolated
 
 RECEIVER_COUNT = 150
 DATAGRAM_SIZE = 30000
@@ -26,9 +26,13 @@ def send_broadcasts(sender, interval_s):
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, extra_lines="broadcast_limit_fps = 300"),
-                      format_vm(2, 1, "b"), format_vm(3, 2, "b"),
-                      *(format_vm(10 + index, 2) for index in range(RECEIVER_COUNT))])
+    fleet = DeviceFleet(
+        2,
+        [
+            format_vm(1, 1, extra_lines="broadcast_limit_fps = 300"), format_vm(2, 1, "b"),
+            format_vm(3, 2, "b"), *(format_vm(10 + index, 2) for index in range(RECEIVER_COUNT)),
+        ],
+    )
     fleet.start_hosts()
     for vm_number, host_number in ((1, 1), (2, 1), (3, 2)):
         fleet.attach_guest(vm_number, host_number)
@@ -41,12 +45,12 @@ def run_test(is_control):
     time.sleep(4)
     stream = DatagramStream(2, 3)
     try:
-        fleet.hand_over_host(2)
+        fleet.get_host(2).hand_over()
         has_failed = False
     except SetupError:
         has_failed = True
     result = stream.finish_stream(1.5)
-    log = fleet.read_log("h2")
+    log = fleet.get_host("h2").read_log()
     is_bug = has_failed or result["lost"] > 0 or result["max_delay_ms"] > MAX_DELAY_MS
     print(f"{'BUG' if is_bug else 'OK'}: the handover {'failed' if has_failed else 'succeeded'}; "
           f"the other tenant's stream: {result}; "
@@ -54,4 +58,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -12,46 +12,49 @@ import struct
 import sys
 import time
 
-from device_fleet import (Fleet, SetupError, format_vm, get_vm_mac, open_socket, run_command,
-                          run_in_private_namespaces, wait_until)
+from devices_setup import DeviceFleet, format_vm
+from harness import SetupError, format_mac, open_socket, run_isolated, run_shell, wait_until
 
 ETHER_TYPE = 0x88B5
 BURST_SIZE = 20
 
 
 def run_test(is_control):
-    fleet = Fleet(3, [format_vm(1, 1, extra_lines="is_gateway = true"), format_vm(2, 2)],
-                  network_lines='rules = [{ action = "deny", source_tag = 7 }]')
-    fleet.start_host(1, program=f"{os.environ['PREVIOUS_RELEASE']}/overlayd")
-    fleet.start_host(2)
-    fleet.start_host(3)
-    fleet.run_overlayctl("stage expanded --all --wait")
+    fleet = DeviceFleet(
+        3, [format_vm(1, 1, extra_lines="is_gateway = true"), format_vm(2, 2)],
+        network_lines='rules = [{ action = "deny", source_tag = 7 }]',
+    )
+    fleet.get_host(1).start_daemon(build=f"{os.environ['PREVIOUS_RELEASE']}/overlayd")
+    fleet.get_host(2).start_daemon()
+    fleet.get_host(3).start_daemon()
+    fleet.run_overlayctl_line("stage expanded --all --wait")
     sender = open_socket("h1", socket.AF_PACKET, socket.SOCK_RAW)
     sender.bind(("tap1", 0))
     receiver = open_socket("h2", socket.AF_PACKET, socket.SOCK_RAW)
     receiver.bind(("tap2", ETHER_TYPE))
     receiver.settimeout(8)
-    header = bytes.fromhex(f"{get_vm_mac(2)}02aaaaaaaaaa{ETHER_TYPE:x}".replace(":", ""))
+    header = bytes.fromhex(f"{format_mac(2)}02aaaaaaaaaa{ETHER_TYPE:x}".replace(":", ""))
 
     def send_burst(first_number):
         for number in range(first_number, first_number + BURST_SIZE):
             sender.send(header + struct.pack("!I42x", number))
             time.sleep(0.01)
 
-    run_command("ip link set control2 nomaster")
-    fleet.run_overlayctl(f"vm add vm3 --network a --host h3 --mac {get_vm_mac(3)} "
-                         "--accept-mtu-reduction")
-    wait_until(lambda: fleet.get_status(3)["ports"], "h3 has vm3")
+    run_shell("ip link set control2 nomaster")
+    fleet.run_overlayctl_line(
+        f"vm add vm3 --network a --host h3 --mac {format_mac(3)} " "--accept-mtu-reduction"
+    )
+    wait_until(lambda: fleet.get_host(3).get_status()["ports"], "h3 has vm3")
     time.sleep(0.3)
     send_burst(0)
     if not is_control:
         if "--handover" in sys.argv:
-            fleet.hand_over_host(1)
+            fleet.get_host(1).hand_over()
         else:
-            fleet.run_overlayctl("stage switched --hosts h1")
+            fleet.run_overlayctl_line("stage switched --hosts h1")
     time.sleep(0.7)
     send_burst(BURST_SIZE)
-    run_command("ip link set control2 master control")
+    run_shell("ip link set control2 master control")
     numbers = []
     try:
         while len(numbers) < 2 * BURST_SIZE:
@@ -63,4 +66,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

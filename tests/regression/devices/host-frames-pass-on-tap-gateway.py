@@ -7,18 +7,19 @@ The packet socket bypasses the qdisc, and the device's address has changed since
 
 import socket
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, open_socket,
-                          run_command, run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, open_socket, run_isolated, run_shell
 
 ETHER_TYPE = 0x88b6
 SOL_PACKET, PACKET_QDISC_BYPASS = 263, 20
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, extra_lines="" if is_control else "is_gateway = true"),
-                      format_vm(2, 2)])
+    fleet = DeviceFleet(
+        2, [format_vm(1, 1, extra_lines="" if is_control else "is_gateway = true"), format_vm(2, 2)]
+    )
     fleet.start_hosts()
-    run_command("ip link set tap1 address 06:00:00:00:00:09", "h1")
+    run_shell("ip link set tap1 address 06:00:00:00:00:09", "h1")
     fleet.attach_guest(1, 1)
     fleet.attach_guest(2, 2)
     if count_ping_replies(1, 2) == 0:
@@ -39,4 +40,4 @@ def run_test(is_control):
     return 1
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -7,8 +7,9 @@
 import struct
 import time
 
-from device_fleet import Fleet, format_vm, run_in_private_namespaces
-from virtio_driver import NET_HEADER_SIZE, TRANSMIT_QUEUE, VirtioDriver
+from devices_setup import DeviceFleet, connect_driver, format_vm
+from harness import run_isolated
+from harness.vhost_user import NET_HEADER_SIZE
 
 DESCRIPTOR_NEXT, DESCRIPTOR_INDIRECT = 1, 4
 DESCRIPTOR_SIZE = 16
@@ -18,7 +19,7 @@ FRAME_COUNT = 10
 
 
 def send_indirect_frame(driver, descriptor_count):
-    table_address = driver.get_next_buffer_address(TRANSMIT_QUEUE)
+    table_address = driver.get_next_buffer_address()
     data_address = table_address + DATA_OFFSET
     data = (bytes(NET_HEADER_SIZE) + bytes.fromhex("02000000000202000000000188b6")).ljust(
         descriptor_count * SEGMENT_SIZE, b"x")
@@ -27,22 +28,22 @@ def send_indirect_frame(driver, descriptor_count):
         struct.pack_into("<QIHH", driver.memory, table_address + index * DESCRIPTOR_SIZE,
                          data_address + index * SEGMENT_SIZE, SEGMENT_SIZE,
                          DESCRIPTOR_NEXT if index + 1 < descriptor_count else 0, index + 1)
-    driver.offer_buffer(TRANSMIT_QUEUE, descriptor_count * DESCRIPTOR_SIZE, DESCRIPTOR_INDIRECT)
+    driver.send_buffer(descriptor_count * DESCRIPTOR_SIZE, DESCRIPTOR_INDIRECT)
 
 
 def run_test(is_control):
-    fleet = Fleet(1, [format_vm(1, 1, port="vhost-user"), format_vm(2, 1, port="vhost-user")])
+    fleet = DeviceFleet(1, [format_vm(1, 1, port="vhost-user"), format_vm(2, 1, port="vhost-user")])
     fleet.start_hosts()
-    sender = VirtioDriver(fleet.get_socket_path(1, 1))
-    receiver = VirtioDriver(fleet.get_socket_path(2, 1))
+    sender = connect_driver(fleet.get_socket_path(1, 1))
+    receiver = connect_driver(fleet.get_socket_path(2, 1))
     for _ in range(FRAME_COUNT):
         send_indirect_frame(sender, 127 if is_control else 128)
     time.sleep(1)
     received_count = len(receiver.receive_frames())
     is_bug = received_count != FRAME_COUNT
     print(f"{'BUG' if is_bug else 'OK'}: {received_count} of {FRAME_COUNT} frames arrived; "
-          f"{fleet.get_nonzero_counters(1)}")
+          f"{fleet.get_host(1).get_counters()}")
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

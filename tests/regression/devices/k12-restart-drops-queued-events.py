@@ -11,24 +11,24 @@ import signal
 import socket
 import time
 
-from device_fleet import Fleet, format_vm, run_in_private_namespaces
-from virtio_driver import VirtioDriver
+from devices_setup import DeviceFleet, connect_driver, format_vm
+from harness import run_isolated
 
 FRAME_COUNT = 100
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
+    fleet = DeviceFleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
     fleet.start_hosts()
-    driver = VirtioDriver(fleet.get_socket_path(1, 1))
+    driver = connect_driver(fleet.get_socket_path(1, 1))
     for _ in range(FRAME_COUNT):
         driver.send_frame(bytes.fromhex("02000000000202000000000188b6").ljust(1700, b"x"))
     time.sleep(2)
     if is_control:
-        fleet.hand_over_host(1)
+        fleet.get_host(1).hand_over()
     else:
-        fleet.stop_host(1, signal.SIGTERM)
-        fleet.start_host(1)
+        fleet.get_host(1).stop_daemon(signal.SIGTERM)
+        fleet.get_host(1).start_daemon()
     event_count = lost_count = 0
     with socket.socket(socket.AF_UNIX) as subscriber, contextlib.suppress(TimeoutError):
         subscriber.connect(f"{fleet.directory}/h1/run/events.sock")
@@ -42,4 +42,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -9,8 +9,8 @@ import socket
 import statistics
 import time
 
-from device_fleet import (DatagramStream, Fleet, SetupError, count_ping_replies, format_vm,
-                          run_command, run_in_private_namespaces)
+from devices_setup import DatagramStream, DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, run_isolated, run_shell
 
 TRIAL_COUNT = 5
 MAX_DELAY_MS = 200
@@ -18,8 +18,8 @@ ETHER_TYPE_ARP = 0x0806
 
 
 def run_test(is_control, prefix_length=24):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
-    run_command(f"ip address replace 192.0.2.1/{prefix_length} dev eth0", "h1")
+    fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    run_shell(f"ip address replace 192.0.2.1/{prefix_length} dev eth0", "h1")
     fleet.start_hosts()
     fleet.attach_guest(1, 1)
     fleet.attach_guest(2, 2)
@@ -29,16 +29,16 @@ def run_test(is_control, prefix_length=24):
     for _ in range(TRIAL_COUNT):
         stream = DatagramStream(1, 2, interval_s=0.005)
         time.sleep(0.3)
-        run_command("ip link set uplink2 nomaster")
+        run_shell("ip link set uplink2 nomaster")
         if not is_control:
-            run_command("ip neighbor flush dev eth0", "h1")
+            run_shell("ip neighbor flush dev eth0", "h1")
         time.sleep(1)
         if not is_control:
             with socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0) as listener:
                 listener.bind(("underlay", ETHER_TYPE_ARP))
                 listener.settimeout(5)
                 listener.recv(2048)
-        run_command("ip link set uplink2 master underlay")
+        run_shell("ip link set uplink2 master underlay")
         end_time = time.time()
         time.sleep(1)
         stream.finish_stream(0.1)
@@ -51,4 +51,4 @@ def run_test(is_control, prefix_length=24):
 
 
 if __name__ == "__main__":
-    run_in_private_namespaces(run_test)
+    run_isolated(run_test)

@@ -4,7 +4,7 @@
 import functools
 import importlib
 
-from device_fleet import run_in_private_namespaces
+from harness import run_isolated
 
 script = importlib.import_module("k23-arp-delay-after-partition")
-run_in_private_namespaces(functools.partial(script.run_test, prefix_length=22))
+run_isolated(functools.partial(script.run_test, prefix_length=22))

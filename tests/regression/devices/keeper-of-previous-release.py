@@ -10,18 +10,19 @@ import os
 import select
 import signal
 
-from device_fleet import BIN_DIRECTORY, Fleet, format_vm, run_in_private_namespaces, wait_until
+from devices_setup import DeviceFleet, format_vm
+from harness import BIN_DIRECTORY, run_isolated, wait_until
 from device_keeper import (connect_guest, find_keeper_pid, make_frames, open_frame_socket,
                            receive_frames, wait_for_checkpoint)
 
 
 def run_test(is_control):
     def restart_host(program):
-        fleet.stop_host(1, signal.SIGTERM)
+        fleet.get_host(1).stop_daemon(signal.SIGTERM)
         frames = make_frames(2, 3)
         for frame in frames:
             sender.send(frame)
-        fleet.start_host(1, program=program)
+        fleet.get_host(1).start_daemon(build=program)
         return receive_frames(receiver, len(frames)) == frames
 
     def has_current_keeper():
@@ -32,8 +33,8 @@ def run_test(is_control):
 
     previous = ("overlayd" if is_control else
                 os.path.abspath(f"{os.environ['PREVIOUS_RELEASE']}/overlayd"))
-    fleet = Fleet(1, [format_vm(1, 1, port="vhost-user"), format_vm(2, 1), format_vm(3, 1)])
-    fleet.start_host(1, program=previous)
+    fleet = DeviceFleet(1, [format_vm(1, 1, port="vhost-user"), format_vm(2, 1), format_vm(3, 1)])
+    fleet.get_host(1).start_daemon(build=previous)
     for number in (2, 3):
         fleet.attach_guest(number, 1)
     sender, receiver = open_frame_socket(2), open_frame_socket(3)
@@ -53,4 +54,4 @@ def run_test(is_control):
     return 0
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

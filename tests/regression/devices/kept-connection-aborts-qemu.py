@@ -9,15 +9,15 @@ import contextlib
 import signal
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm,
-                          run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, run_isolated
 from qemu_vm import QemuVm
 
 OUTAGE_S = 4
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
+    fleet = DeviceFleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
     fleet.start_hosts()
     fleet.attach_guest(2, 2)
     guest = QemuVm(fleet, 1, 1, memory_options=f"size={192 * 1024 + 8}K")
@@ -26,7 +26,7 @@ def run_test(is_control):
     # The bandwidth keeps the migration from completing.
     guest.execute_command("migrate-set-parameters", **{"max-bandwidth": 100_000})
     time.sleep(2)  # Exceeds the 1 s interval of overlayd's port checks.
-    fleet.stop_host(1, signal.SIGKILL)
+    fleet.get_host(1).stop_daemon(signal.SIGKILL)
     time.sleep(OUTAGE_S if is_control else 0.3)
     with contextlib.suppress(OSError):
         guest.execute_command("migrate", uri="exec:cat >/dev/null")
@@ -39,4 +39,4 @@ def run_test(is_control):
     return 0
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

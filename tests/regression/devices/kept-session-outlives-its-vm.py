@@ -9,38 +9,39 @@ import select
 import signal
 import struct
 
-from device_fleet import Fleet, format_vm, get_vm_mac, run_in_private_namespaces
+from devices_setup import DeviceFleet, format_vm
+from harness import format_mac, run_isolated
+from harness.vhost_user import TRANSMIT_QUEUE
 from device_keeper import (connect_guest, find_keeper_pid, freeze_process, send_request,
                            wait_for_checkpoint)
-from virtio_driver import TRANSMIT_QUEUE
 
 GET_VRING_BASE = 11
 
 
 def run_test(is_control):
     def add_vm(network):
-        fleet.run_overlayctl(f"vm add vm1 --host h1 --network {network} --mac {get_vm_mac(1)}")
+        fleet.run_overlayctl_line(f"vm add vm1 --host h1 --network {network} --mac {format_mac(1)}")
 
     def stop_ring_and_crash():
         # A stopped ring gets no further checkpoint.
         if not is_control:
             send_request(driver, GET_VRING_BASE, struct.pack("<II", TRANSMIT_QUEUE, 0))
-        fleet.stop_host(1, signal.SIGKILL)
-        fleet.start_host(1)
+        fleet.get_host(1).stop_daemon(signal.SIGKILL)
+        fleet.get_host(1).start_daemon()
 
     def change_network_while_down():
-        fleet.stop_host(1, signal.SIGKILL)
+        fleet.get_host(1).stop_daemon(signal.SIGKILL)
         if not is_control:
-            fleet.run_overlayctl("vm remove vm1")
+            fleet.run_overlayctl_line("vm remove vm1")
             add_vm("b")
-        fleet.start_host(1)
+        fleet.get_host(1).start_daemon()
 
     def remove_vm():
         if not is_control:
             freeze_process(find_keeper_pid("memfd:guest"))
-            fleet.run_overlayctl("vm remove vm1")
+            fleet.run_overlayctl_line("vm remove vm1")
 
-    fleet = Fleet(1, [format_vm(1, 1, port="vhost-user")])
+    fleet = DeviceFleet(1, [format_vm(1, 1, port="vhost-user")])
     fleet.start_hosts()
     for change in (stop_ring_and_crash, remove_vm, change_network_while_down):
         driver = connect_guest(fleet)
@@ -53,9 +54,9 @@ def run_test(is_control):
         driver.connection.close()
         if change is remove_vm and not is_control:
             add_vm("a")
-            fleet.run_overlayctl("wait")
+            fleet.run_overlayctl_line("wait")
     print("OK: each session ended exactly if it had to")
     return 0
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

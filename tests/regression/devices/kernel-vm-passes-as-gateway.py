@@ -10,8 +10,8 @@ import socket
 import sys
 import time
 
-from device_fleet import (Fleet, SetupError, format_vm, get_vm_mac, open_socket, run_command,
-                          run_in_private_namespaces)
+from devices_setup import DeviceFleet, format_vm
+from harness import SetupError, format_mac, open_socket, run_isolated, run_shell
 
 ETHER_TYPE = 0x88B5
 FRAME_COUNT = 20
@@ -25,22 +25,27 @@ managed = false
 name = "gateway"
 network = "a"
 host = "k1"
-mac = "{get_vm_mac(1)}"
+mac = "{format_mac(1)}"
 is_gateway = true
 """
 
 
 def run_test(is_control):
     is_reused = "--reused" in sys.argv and not is_control
-    fleet = Fleet(3, [KERNEL_HOST, format_vm(2, 2)],
-                  network_lines='rules = [{ action = "deny", source_tag = 7 }]')
+    fleet = DeviceFleet(
+        3, [KERNEL_HOST, format_vm(2, 2)],
+        network_lines='rules = [{ action = "deny", source_tag = 7 }]',
+    )
     # The namespace of h1, which never starts, has the kernel host.
-    run_command("ip address add 192.0.2.9/24 dev eth0; ip link add vxlan100 up type vxlan id 100 "
-                "local 192.0.2.9 remote 192.0.2.2 dstport 4789", "h1")
-    fleet.run_overlayctl("host remove h1")
-    fleet.start_host(2)
-    fleet.start_host(3)
-    fleet.run_overlayctl("wait")
+    run_shell(
+        "ip address add 192.0.2.9/24 dev eth0; ip link add vxlan100 up type vxlan id 100 "
+        "local 192.0.2.9 remote 192.0.2.2 dstport 4789",
+        "h1",
+    )
+    fleet.run_overlayctl_line("host remove h1")
+    fleet.get_host(2).start_daemon()
+    fleet.get_host(3).start_daemon()
+    fleet.run_overlayctl_line("wait")
     sender = open_socket("h1", socket.AF_PACKET, socket.SOCK_RAW)
     sender.bind(("vxlan100", 0))
     receiver = open_socket("h2", socket.AF_PACKET, socket.SOCK_RAW)
@@ -48,7 +53,7 @@ def run_test(is_control):
     receiver.settimeout(2)
 
     def count_delivered_frames(source_mac):
-        header = bytes.fromhex(f"{get_vm_mac(2)}{source_mac}{ETHER_TYPE:x}".replace(":", ""))
+        header = bytes.fromhex(f"{format_mac(2)}{source_mac}{ETHER_TYPE:x}".replace(":", ""))
         for _ in range(FRAME_COUNT):
             sender.send(header + bytes(46))
         for count in range(FRAME_COUNT):
@@ -61,13 +66,14 @@ def run_test(is_control):
     if not count_delivered_frames(VM_MAC if is_reused else GATEWAY_SOURCE_MAC):
         raise SetupError("no frame of the gateway reaches vm2")
     for number in (2,) if is_control or is_reused else (2, 3):
-        run_command(f"ip link set control{number} nomaster")
-    fleet.run_overlayctl(f"vm add denied --network a --host k1 --mac {VM_MAC} --tags 7 "
-                         "--accept-mtu-reduction")
+        run_shell(f"ip link set control{number} nomaster")
+    fleet.run_overlayctl_line(
+        f"vm add denied --network a --host k1 --mac {VM_MAC} --tags 7 " "--accept-mtu-reduction"
+    )
     time.sleep(1)
     leak_count = count_delivered_frames(VM_MAC)
     print(f"{'BUG' if leak_count else 'OK'}: vm2 got {leak_count} frames of the denied VM")
     return int(leak_count != 0)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

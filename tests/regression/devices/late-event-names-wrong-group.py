@@ -11,26 +11,26 @@ import signal
 import socket
 import time
 
-from device_fleet import (Fleet, SetupError, format_vm, open_socket, run_command,
-                          run_in_private_namespaces, wait_until)
-from virtio_driver import VirtioDriver
+from devices_setup import DeviceFleet, connect_driver, format_vm
+from harness import SetupError, open_socket, run_isolated, run_shell, wait_until
 
 HEADER = bytes.fromhex("0180c2000015" "02ee00000001" "88b6")
 ANNOUNCEMENT = bytes.fromhex("ffffffffffff" "020000000002" "8035").ljust(60, b"\0")
 
 
 def run_test(is_control):
-    fleet = Fleet(3, [format_vm(1, 1, extra_lines="is_gateway = true"),
-                      format_vm(2, 2, port="vhost-user")])
+    fleet = DeviceFleet(
+        3, [format_vm(1, 1, extra_lines="is_gateway = true"), format_vm(2, 2, port="vhost-user")]
+    )
     # A bridge checks no size of a packet that is still to be segmented.
-    run_command("ethtool -K eth0 tx off", "h1")
+    run_shell("ethtool -K eth0 tx off", "h1")
     fleet.start_hosts()
-    driver = VirtioDriver(fleet.get_socket_path(2, 2))
+    driver = connect_driver(fleet.get_socket_path(2, 2))
     if not is_control:
-        fleet.run_overlayctl("vm move vm2 h3 --wait")
-        fleet.processes["controller"].send_signal(signal.SIGSTOP)
+        fleet.run_overlayctl_line("vm move vm2 h3 --wait")
+        fleet.controller.send_signal(signal.SIGSTOP)
         driver.connection.close()
-        driver = VirtioDriver(fleet.get_socket_path(2, 3))
+        driver = connect_driver(fleet.get_socket_path(2, 3))
         driver.send_frame(ANNOUNCEMENT)
     sender = open_socket("h1", socket.AF_PACKET, socket.SOCK_RAW)
 
@@ -49,7 +49,7 @@ def run_test(is_control):
     subscriber = socket.socket(socket.AF_UNIX)
     subscriber.connect(f"{fleet.directory}/h1/run/events.sock")
     subscriber.settimeout(10)
-    run_command("ip link set uplink2 mtu 1300; ip link set uplink3 mtu 1300")
+    run_shell("ip link set uplink2 mtu 1300; ip link set uplink3 mtu 1300")
     send_frame(1400)
     send_frame(100)
     event = json.loads(subscriber.makefile().readline())
@@ -62,4 +62,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

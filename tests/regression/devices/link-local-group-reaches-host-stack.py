@@ -9,23 +9,30 @@ import contextlib
 import socket
 import time
 
-from device_fleet import Fleet, format_vm, open_socket, run_command, run_in_private_namespaces
+from devices_setup import DeviceFleet, format_vm
+from harness import open_socket, run_isolated, run_shell
 
 BRIDGE_MAC = "02:99:00:00:00:01"
 DATAGRAM_COUNT = 10
 
 
 def run_test(is_control):
-    fleet = Fleet(1, [format_vm(1, 1)])
+    fleet = DeviceFleet(1, [format_vm(1, 1)])
     fleet.start_hosts()
-    run_command("ip netns add vm1")
-    run_command(f"ip link add br0 address {BRIDGE_MAC} up type bridge; "
-                "ip link set tap1 master br0; "
-                "ip link add veth1 up master br0 type veth peer name eth0 netns vm1", "h1")
+    run_shell("ip netns add vm1")
+    run_shell(
+        f"ip link add br0 address {BRIDGE_MAC} up type bridge; "
+        "ip link set tap1 master br0; "
+        "ip link add veth1 up master br0 type veth peer name eth0 netns vm1",
+        "h1",
+    )
     destination_mac = BRIDGE_MAC if is_control else "01:80:c2:00:00:0e"
-    run_command("ip link set eth0 up; ip address add 10.0.0.1/24 dev eth0; "
-                "ip route add 192.0.2.1 dev eth0; "
-                f"ip neighbor add 192.0.2.1 lladdr {destination_mac} dev eth0", "vm1")
+    run_shell(
+        "ip link set eth0 up; ip address add 10.0.0.1/24 dev eth0; "
+        "ip route add 192.0.2.1 dev eth0; "
+        f"ip neighbor add 192.0.2.1 lladdr {destination_mac} dev eth0",
+        "vm1",
+    )
     time.sleep(2)
     service = open_socket("h1", socket.AF_INET, socket.SOCK_DGRAM)
     service.bind(("192.0.2.1", 9000))
@@ -42,4 +49,4 @@ def run_test(is_control):
     return int(received_count != 0)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

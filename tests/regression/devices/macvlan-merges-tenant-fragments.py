@@ -11,8 +11,8 @@ import socket
 import struct
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, get_vm_mac,
-                          open_socket, run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, format_mac, open_socket, run_isolated
 
 DATAGRAM_COUNT = 10
 FRAGMENT_SIZE = 1000
@@ -28,7 +28,7 @@ def compute_checksum(header):
 def build_fragments(vm_number, identification, fill_byte):
     datagram = struct.pack("!HHHH", PORT, PORT, 2 * FRAGMENT_SIZE, 0).ljust(
         2 * FRAGMENT_SIZE, fill_byte)
-    link_header = b"\xff" * 6 + bytes.fromhex(get_vm_mac(vm_number).replace(":", "")) + b"\x08\0"
+    link_header = b"\xff" * 6 + bytes.fromhex(format_mac(vm_number).replace(":", "")) + b"\x08\0"
     fragments = []
     for offset, flags in ((0, MORE_FRAGMENTS), (FRAGMENT_SIZE, 0)):
         header = struct.pack("!BBHHHBBH4s4s", 0x45, 0, 20 + FRAGMENT_SIZE, identification,
@@ -49,8 +49,9 @@ def receive_datagrams(receiver):
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, "a"), format_vm(2, 2, "a"), format_vm(3, 1, "b"),
-                      format_vm(4, 2, "b")])
+    fleet = DeviceFleet(
+        2, [format_vm(1, 1, "a"), format_vm(2, 2, "a"), format_vm(3, 1, "b"), format_vm(4, 2, "b")]
+    )
     fleet.start_hosts()
     receivers, senders = {}, {}
     for number in (1, 3):
@@ -82,4 +83,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -7,29 +7,29 @@
 import signal
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, run_command,
-                          run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, run_isolated, run_shell
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2)])
     fleet.start_hosts()
     fleet.attach_guest(1, 1, moves_device=not is_control)
     fleet.attach_guest(2, 2)
     time.sleep(1.5)
-    if error := fleet.get_status(1).get("error"):
+    if error := fleet.get_host(1).get_status().get("error"):
         print(f"OK: overlayd reports the moved device as an error: {error}")
         return 0
     if count_ping_replies(2, 1) != 5:
         raise SetupError("vm2 does not reach vm1 before the restart")
-    fleet.stop_host(1, signal.SIGTERM)
-    fleet.start_host(1)
+    fleet.get_host(1).stop_daemon(signal.SIGTERM)
+    fleet.get_host(1).start_daemon()
     time.sleep(10)
     reply_count = count_ping_replies(2, 1, 20)
-    error = fleet.get_status(1).get("error")
-    print("host:", run_command("ip -brief link show type tun", "h1"), end="")
-    print("guest:", run_command("ip -brief link | grep -v ^lo", "vm1"), end="")
-    print(fleet.run_overlayctl("status", check=False))
+    error = fleet.get_host(1).get_status().get("error")
+    print("host:", run_shell("ip -brief link show type tun", "h1"), end="")
+    print("guest:", run_shell("ip -brief link | grep -v ^lo", "vm1"), end="")
+    print(fleet.run_overlayctl_line("status", check=False))
     summary = f"{reply_count} of 20 pings answered 10 s after the restart, status error {error!r}"
     if reply_count == 0 and not error:
         print(f"BUG: {summary}")
@@ -38,4 +38,4 @@ def run_test(is_control):
     return 0
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

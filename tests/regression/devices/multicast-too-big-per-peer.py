@@ -11,21 +11,23 @@ import json
 import socket
 import struct
 
-from device_fleet import Fleet, format_vm, run_in_private_namespaces
-from virtio_driver import VirtioDriver
+from devices_setup import DeviceFleet, connect_driver, format_vm
+from harness import run_isolated
 
 HOST_COUNT = 5
 FRAME_COUNT = 50
 
 
 def run_test(is_control):
-    fleet = Fleet(HOST_COUNT, [format_vm(number, number, port="vhost-user")
-                               for number in range(1, HOST_COUNT + 1)])
+    fleet = DeviceFleet(
+        HOST_COUNT,
+        [format_vm(number, number, port="vhost-user") for number in range(1, HOST_COUNT + 1)],
+    )
     fleet.start_hosts()
     subscriber = socket.socket(socket.AF_UNIX)
     subscriber.connect(f"{fleet.directory}/h1/run/events.sock")
     subscriber.settimeout(3)
-    driver = VirtioDriver(fleet.get_socket_path(1, 1))
+    driver = connect_driver(fleet.get_socket_path(1, 1))
     header = bytes.fromhex(("020000000002" if is_control else "ff" * 6) + "02000000000188b6")
     for index in range(FRAME_COUNT):
         driver.send_frame((header + struct.pack("!I", index)).ljust(1700, b"x"))
@@ -35,8 +37,8 @@ def run_test(is_control):
             event_counts[json.loads(line)["headers"]] += 1
     is_bug = len(event_counts) != FRAME_COUNT or event_counts.total() != FRAME_COUNT
     print(f"{'BUG' if is_bug else 'OK'}: {event_counts.total()} events for {len(event_counts)} of "
-          f"{FRAME_COUNT} frames; too_big is {fleet.get_nonzero_counters(1).get('too_big')}")
+          f"{FRAME_COUNT} frames; too_big is {fleet.get_host(1).get_counters().get('too_big')}")
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

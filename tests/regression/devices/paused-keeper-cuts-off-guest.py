@@ -13,8 +13,8 @@ import signal
 import time
 from pathlib import Path
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm,
-                          run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, run_isolated
 from qemu_vm import QemuVm
 
 PTRACE_SEIZE = 0x4206
@@ -39,7 +39,7 @@ def pause_keepers():
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2), format_vm(3, 1)])
+    fleet = DeviceFleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2), format_vm(3, 1)])
     fleet.start_hosts()
     fleet.attach_guest(2, 2)
     QemuVm(fleet, 1, 1)
@@ -48,13 +48,13 @@ def run_test(is_control):
     time.sleep(2)  # Exceeds the 1 s interval of overlayd's port checks.
     if not is_control:
         pause_keepers()
-    fleet.stop_host(1, signal.SIGTERM)
-    fleet.start_host(1)
+    fleet.get_host(1).stop_daemon(signal.SIGTERM)
+    fleet.get_host(1).start_daemon()
     time.sleep(6)
     reply_count = count_ping_replies(2, 1)
     print(f"{'OK' if reply_count else 'BUG'}: {reply_count} ping replies 6 s after the restart; "
-          f"h1's error: {fleet.get_status(1).get('error')!r}")
+          f"h1's error: {fleet.get_host(1).get_status().get('error')!r}")
     return int(reply_count == 0)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -12,7 +12,8 @@ import struct
 import threading
 import time
 
-from device_fleet import Fleet, format_vm, open_socket, run_in_private_namespaces, wait_until
+from devices_setup import DeviceFleet, format_vm
+from harness import open_socket, run_isolated, wait_until
 from qemu_vm import QemuVm
 
 ICMP_ECHO_REQUEST = 8
@@ -29,7 +30,7 @@ def record_echo_requests(receiver, numbers_by_identifier):
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
+    fleet = DeviceFleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
     fleet.start_hosts()
     fleet.attach_guest(2, 2)
     guest = QemuVm(fleet, 1, 1)
@@ -42,10 +43,10 @@ def run_test(is_control):
     wait_until(lambda: len(numbers_by_identifier) == PING_COUNT, "every ping process sends")
     time.sleep(1)
     if is_control:
-        fleet.hand_over_host(1)
+        fleet.get_host(1).hand_over()
     else:
-        fleet.stop_host(1, signal.SIGKILL)
-        fleet.start_host(1)
+        fleet.get_host(1).stop_daemon(signal.SIGKILL)
+        fleet.get_host(1).start_daemon()
     time.sleep(4)
     snapshots = [numbers.copy() for numbers in list(numbers_by_identifier.values())]
     lost_count = sum(max(numbers) - min(numbers) + 1 - len(numbers) for numbers in snapshots)
@@ -55,4 +56,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -1,4 +1,4 @@
-"""Host h1 of a Fleet inside QEMU, for drivers that the machine's kernel may lack, such as
+"""Host h1 of a DeviceFleet inside QEMU, for drivers that the machine's kernel may lack, such as
 bonding."""
 
 import os
@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import uuid
 
-from device_fleet import BIN_DIRECTORY, SetupError, get_vm_mac, run_command, wait_until
+from harness import BIN_DIRECTORY, SetupError, format_mac, run_shell, wait_until
 
 INIT_SCRIPT = """#!/bin/busybox sh
 /bin/busybox mkdir -p /busybox /dev /proc /sys /run /var/run /tmp
@@ -32,7 +32,7 @@ def download_kernel(directory):
     The image of tests/interop/guest/build-image lacks tun.ko.
     """
     if "KERNEL_PACKAGE_PATH" not in os.environ:
-        run_command(
+        run_shell(
             f"cd {directory}; apt-get download -qq $(apt-cache depends "
             "linux-image-cloud-amd64 | awk '/Depends: linux-image/ {print $2}'); "
             "mv ./*.deb kernel.deb"
@@ -41,7 +41,7 @@ def download_kernel(directory):
 
 
 def unpack_kernel(directory):
-    run_command(
+    run_shell(
         f"""mkdir -p {directory}/package {directory}/root/modules; cd {directory}/package
         dpkg --extract {os.environ['KERNEL_PACKAGE_PATH']} .; mv boot/vmlinuz-* ../vmlinuz; index=10
         for module in {MODULES}; do
@@ -65,7 +65,7 @@ class QemuHost:
                 *map(shutil.which, ("dash", "ip", "tc", "ethtool", "ping")),
             ]
         )
-        run_command(
+        run_shell(
             f"""mkdir -p {root}/programs {root}/bin
             cp -L {programs} {root}/programs; cp /bin/busybox {root}/bin
             ldd {programs} | grep -v ':$' | grep -o '/[^ ]*' | sort -u |
@@ -73,10 +73,10 @@ class QemuHost:
             cp -r --parents {fleet.directory}/h1 {fleet.directory}/credentials/hosts/h1 {root}"""
         )
         (root / "init").write_text(INIT_SCRIPT)
-        run_command(f"cd {root}; chmod +x init; find . | cpio --quiet -o -H newc > ../h1.cpio")
+        run_shell(f"cd {root}; chmod +x init; find . | cpio --quiet -o -H newc > ../h1.cpio")
         network_arguments = []
         for index, bridge in enumerate(("control", "underlay", "underlay")):
-            run_command(
+            run_shell(
                 f"ip tuntap add nic{index} mode tap; "
                 f"ip link set nic{index} mtu 1600 master {bridge} up"
             )
@@ -88,34 +88,12 @@ class QemuHost:
                 "guest_tso4=off,guest_tso6=off,guest_ecn=off,guest_ufo=off",
             ]
         self._process = fleet.start_process(
-            "qemu",
-            [
-                "qemu-system-x86_64",
-                "-nodefaults",
-                "-display",
-                "none",
-                "-no-reboot",
-                "-m",
-                "768",
-                "-machine",
-                "pc,accel=tcg",
-                "-cpu",
-                "max",
-                *network_arguments,
-                "-kernel",
-                fleet.directory / "vmlinuz",
-                "-initrd",
-                fleet.directory / "h1.cpio",
-                "-append",
-                "console=ttyS0 quiet panic=-1 no_timer_check",
-                "-chardev",
-                f"stdio,id=console,logfile={self._console_path}",
-                "-serial",
-                "chardev:console",
-            ],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.DEVNULL,
-            text=True,
+            "qemu", "qemu-system-x86_64", "-nodefaults", "-display", "none", "-no-reboot", "-m",
+            "768", "-machine", "pc,accel=tcg", "-cpu", "max", *network_arguments, "-kernel",
+            fleet.directory / "vmlinuz", "-initrd", fleet.directory / "h1.cpio", "-append",
+            "console=ttyS0 quiet panic=-1 no_timer_check", "-chardev",
+            f"stdio,id=console,logfile={self._console_path}", "-serial", "chardev:console",
+            stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True,
         )
         wait_until(
             lambda: self._console_path.exists() and "guest ready" in self._read_console(),
@@ -125,7 +103,7 @@ class QemuHost:
         self.run_shell(
             "ip link set lo up && ip link set eth0 up && " "ip address add 10.255.0.101/24 dev eth0"
         )
-        run_command("ip link delete uplink1")
+        run_shell("ip link delete uplink1")
         self.run_shell(
             f"ip link delete bond0; ip link add bond0 mtu 1600 type bond {bond_options} "
             "&& ip link set eth1 master bond0 && ip link set eth2 master bond0 && "
@@ -155,9 +133,9 @@ class QemuHost:
         )
         self.run_shell(
             "ip netns add vm1 && ip link set tap1 netns vm1 && "
-            f"ip -n vm1 link set tap1 address {get_vm_mac(1)} up && "
+            f"ip -n vm1 link set tap1 address {format_mac(1)} up && "
             "ip -n vm1 address add 10.0.0.1/24 dev tap1 && "
-            f"ip -n vm1 neighbor add 10.0.0.2 lladdr {get_vm_mac(2)} dev tap1"
+            f"ip -n vm1 neighbor add 10.0.0.2 lladdr {format_mac(2)} dev tap1"
         )
 
     def read_status(self):

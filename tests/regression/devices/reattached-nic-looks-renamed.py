@@ -10,7 +10,8 @@ import struct
 import subprocess
 import sys
 
-from device_fleet import Fleet, SetupError, format_vm, get_vm_mac, run_in_private_namespaces
+from devices_setup import DeviceFleet, format_vm
+from harness import SetupError, format_mac, run_isolated
 
 GET_FEATURES = struct.pack("III", 1, 1, 0)
 GUEST_PROGRAM = f"""
@@ -34,23 +35,25 @@ def start_guest(socket_path):
 
 
 def run_test(is_control):
-    fleet = Fleet(1, [format_vm(1, 1, port="vhost-user")])
+    fleet = DeviceFleet(1, [format_vm(1, 1, port="vhost-user")])
     fleet.start_hosts()
     first_guest, is_served = start_guest(fleet.get_socket_path(1, 1))
     if not is_served:
         raise SetupError("the first guest was refused")
     if not is_control:
-        fleet.stop_host(1, signal.SIGTERM)
+        fleet.get_host(1).stop_daemon(signal.SIGTERM)
     wait_option = "--wait" if is_control else ""
-    fleet.run_overlayctl(f"vm remove vm1 {wait_option}")
-    fleet.run_overlayctl(f"vm add vm2 --network a --host h1 --mac {get_vm_mac(1)} {wait_option}")
+    fleet.run_overlayctl_line(f"vm remove vm1 {wait_option}")
+    fleet.run_overlayctl_line(
+        f"vm add vm2 --network a --host h1 --mac {format_mac(1)} {wait_option}"
+    )
     if not is_control:
-        fleet.start_host(1)
-    fleet.run_overlayctl("wait")
+        fleet.get_host(1).start_daemon()
+    fleet.run_overlayctl_line("wait")
     _, is_served = start_guest(fleet.get_socket_path(2, 1))
     first_guest.communicate()
     print("OK: the new guest is served" if is_served else "BUG: the new guest is refused")
     return int(not is_served)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -7,13 +7,13 @@ address in the same network, and its guest starts. With --control, the first gue
 
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, get_vm_mac,
-                          run_in_private_namespaces, wait_until)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, format_mac, run_isolated, wait_until
 from qemu_vm import QemuVm, find_image_directory
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
+    fleet = DeviceFleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
     fleet.start_hosts()
     fleet.attach_guest(2, 2)
     guest = QemuVm(fleet, 1, 1)
@@ -27,27 +27,29 @@ def run_test(is_control):
     if is_control:
         guest.process.kill()
         guest.process.wait()
-    fleet.run_overlayctl("vm remove vm1 --wait")
+    fleet.run_overlayctl_line("vm remove vm1 --wait")
     time.sleep(3)
-    fleet.run_overlayctl(f"vm add successor --network a --host h1 --mac {get_vm_mac(1)} --wait")
+    fleet.run_overlayctl_line(
+        f"vm add successor --network a --host h1 --mac {format_mac(1)} --wait"
+    )
 
     directory = find_image_directory(fleet)
-    fleet.start_process("successor", [
-        "qemu-system-x86_64", "-nodefaults", "-display", "none",
-        "-object", "memory-backend-memfd,id=memory,share=on,size=256M",
-        "-machine", "pc,accel=tcg,memory-backend=memory", "-chardev",
+    fleet.start_process(
+        "successor", "qemu-system-x86_64", "-nodefaults", "-display", "none", "-object",
+        "memory-backend-memfd,id=memory,share=on,size=256M", "-machine",
+        "pc,accel=tcg,memory-backend=memory", "-chardev",
         f"socket,id=port0,path={fleet.directory}/h1/run/ports/successor.sock,reconnect=1",
-        "-netdev", "vhost-user,id=net0,chardev=port0",
-        "-device", f"virtio-net-pci,netdev=net0,mac={get_vm_mac(1)},romfile=,vectors=0",
-        "-kernel", directory / "vmlinuz", "-initrd", directory / "initramfs.cpio",
-        "-append", "console=ttyS0 quiet no_timer_check guest_address=10.0.0.1/24",
-        "-serial", "null"])
+        "-netdev", "vhost-user,id=net0,chardev=port0", "-device",
+        f"virtio-net-pci,netdev=net0,mac={format_mac(1)},romfile=,vectors=0", "-kernel",
+        directory / "vmlinuz", "-initrd", directory / "initramfs.cpio", "-append",
+        "console=ttyS0 quiet no_timer_check guest_address=10.0.0.1/24", "-serial", "null",
+    )
     deadline = time.monotonic() + 30
     while not (reply_count := count_ping_replies(2, 1)) and time.monotonic() < deadline:
         time.sleep(0.5)
     print(f"{'OK' if reply_count else 'BUG'}: the new guest answered {reply_count} of 5 pings; "
-          f"h1 has error {fleet.get_status(1)['error']!r}")
+          f"h1 has error {fleet.get_host(1).get_status()['error']!r}")
     return int(reply_count == 0)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -10,19 +10,19 @@ import signal
 import socket
 import time
 
-from device_fleet import (BIN_DIRECTORY, Fleet, count_ping_replies, format_vm,
-                          run_in_private_namespaces, wait_until)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import BIN_DIRECTORY, run_isolated, wait_until
 
 
 def run_test(is_control):
     def start_restricted_host():
-        fleet.start_service("h1", [
+        fleet.get_host("h1").start_command([
             "nsenter", "--net=/run/netns/h1", "setpriv", "--bounding-set=-all,+net_admin,+net_raw",
             BIN_DIRECTORY / "overlayd", "--config", fleet.directory / "h1/overlayd.toml"])
 
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2)])
     start_restricted_host()
-    fleet.start_host(2)
+    fleet.get_host(2).start_daemon()
     fleet.attach_guest(1, 1, moves_device=True)
     fleet.attach_guest(2, 2)
     socket_path = fleet.directory / "h1/run/devices.sock"
@@ -34,15 +34,17 @@ def run_test(is_control):
         listener.bind(str(socket_path))
         listener.listen()
         select.select([listener], [], [], 10)
-        fleet.start_process("keeper", ["nsenter", "--net=/run/netns/h1", BIN_DIRECTORY / "overlayd",
-                                       "keep-devices"], stdin=listener)
+        fleet.start_process(
+            "keeper", "nsenter", "--net=/run/netns/h1", BIN_DIRECTORY / "overlayd", "keep-devices",
+            stdin=listener,
+        )
         listener.close()
     time.sleep(0.5)
-    fleet.stop_host(1, signal.SIGTERM)
+    fleet.get_host(1).stop_daemon(signal.SIGTERM)
     start_restricted_host()
     reply_count = count_ping_replies(2, 1, 10)
     print(f"{'OK' if reply_count else 'BUG'}: {reply_count} of 10 pings answered after the start")
     return int(reply_count == 0)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

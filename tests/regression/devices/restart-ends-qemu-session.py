@@ -7,28 +7,26 @@ meanwhile. Each round follows a handover. --control replaces each restart with a
 
 import os
 import signal
-import socket
 import struct
 
-from device_fleet import Fleet, format_vm, run_in_private_namespaces, wait_until
+from devices_setup import DeviceFleet, format_vm
+from harness import run_isolated, wait_until
+from harness.vhost_user import TRANSMIT_QUEUE, Request
 from device_keeper import (connect_guest, make_frames, open_frame_socket, receive_frames,
                            send_request, wait_for_checkpoint)
-from virtio_driver import SET_VRING_KICK, TRANSMIT_QUEUE
-
-GET_VRING_BASE = 11
 
 
 def restart_ring(driver):
     """Returns the position at which the transmit ring was stopped."""
-    reply = send_request(driver, GET_VRING_BASE, struct.pack("<II", TRANSMIT_QUEUE, 0))
-    driver._kicks[TRANSMIT_QUEUE] = os.eventfd(0)
-    socket.send_fds(driver.connection, [struct.pack("<IIIQ", SET_VRING_KICK, 1, 8, TRANSMIT_QUEUE)],
-                    [driver._kicks[TRANSMIT_QUEUE]])
+    reply = send_request(driver, Request.GET_VRING_BASE, struct.pack("<II", TRANSMIT_QUEUE, 0))
+    driver.kicks[TRANSMIT_QUEUE] = os.eventfd(0)
+    driver.send_request(Request.SET_VRING_KICK, struct.pack("<Q", TRANSMIT_QUEUE),
+                        [driver.kicks[TRANSMIT_QUEUE]])
     return reply and struct.unpack("<II", reply)[1]
 
 
 def run_test(is_control):
-    fleet = Fleet(1, [format_vm(1, 1, port="vhost-user"), format_vm(2, 1)])
+    fleet = DeviceFleet(1, [format_vm(1, 1, port="vhost-user"), format_vm(2, 1)])
     fleet.start_hosts()
     fleet.attach_guest(2, 1)
     connection = open_frame_socket(2)
@@ -37,10 +35,10 @@ def run_test(is_control):
     for signal_number, restarts_ring in ((signal.SIGKILL, False), (signal.SIGTERM, False),
                                          (signal.SIGKILL, True)):
         wait_for_checkpoint(fleet)
-        fleet.hand_over_host(1)
+        fleet.get_host(1).hand_over()
         wait_for_checkpoint(fleet)
         if not is_control:
-            fleet.stop_host(1, signal_number)
+            fleet.get_host(1).stop_daemon(signal_number)
         if restarts_ring and (position := restart_ring(driver)) != sent_count:
             print(f"BUG: the ring stopped at {position}, expected {sent_count}")
             return 1
@@ -48,7 +46,8 @@ def run_test(is_control):
         for frame in frames:
             driver.send_frame(frame)
         sent_count += len(frames)
-        (fleet.hand_over_host if is_control else fleet.start_host)(1)
+        host = fleet.get_host(1)
+        (host.hand_over if is_control else host.start_daemon)()
         if receive_frames(connection, len(frames)) != frames or not send_request(driver):
             print(f"BUG: frames or the connection were lost after {signal_number.name}")
             return 1
@@ -59,4 +58,4 @@ def run_test(is_control):
     return 0
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

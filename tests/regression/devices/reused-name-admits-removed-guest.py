@@ -4,7 +4,7 @@
 With --control, only the VM's `mac` is edited, and its guest must be admitted.
 """
 
-from device_fleet import run_in_private_namespaces
+from harness import run_isolated
 from name_reuse import check_name_reuse
 
-run_in_private_namespaces(lambda is_control: check_name_reuse(is_control, is_daemon_stopped=False))
+run_isolated(lambda is_control: check_name_reuse(is_control, is_daemon_stopped=False))

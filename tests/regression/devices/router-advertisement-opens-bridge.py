@@ -12,8 +12,8 @@ import socket
 import struct
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, get_vm_mac, open_socket,
-                          run_command, run_in_private_namespaces, send_router_advertisement)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm, send_router_advertisement
+from harness import SetupError, format_mac, open_socket, run_isolated, run_shell
 
 DATAGRAM_COUNT = 10
 ETHER_TYPE = 0x88B6
@@ -28,15 +28,21 @@ def count_messages(receiver):
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, "a"), format_vm(2, 2, "a"), format_vm(3, 1, "b"),
-                      format_vm(4, 2, "b")])
+    fleet = DeviceFleet(
+        2, [format_vm(1, 1, "a"), format_vm(2, 2, "a"), format_vm(3, 1, "b"), format_vm(4, 2, "b")]
+    )
     fleet.start_hosts()
-    run_command("ip netns add vm1")
-    run_command("ip link add bridge1 up type bridge; ip link set tap1 master bridge1; "
-                "ip link add veth1 up master bridge1 type veth peer name eth0 netns vm1", "h1")
-    run_command(f"ip link set eth0 address {get_vm_mac(1)} up; "
-                "ip address add 10.0.0.1/24 dev eth0; ip address add fe80::1/64 dev eth0 nodad",
-                "vm1")
+    run_shell("ip netns add vm1")
+    run_shell(
+        "ip link add bridge1 up type bridge; ip link set tap1 master bridge1; "
+        "ip link add veth1 up master bridge1 type veth peer name eth0 netns vm1",
+        "h1",
+    )
+    run_shell(
+        f"ip link set eth0 address {format_mac(1)} up; "
+        "ip address add 10.0.0.1/24 dev eth0; ip address add fe80::1/64 dev eth0 nodad",
+        "vm1",
+    )
     for vm_number, host_number in ((2, 2), (3, 1), (4, 2)):
         fleet.attach_guest(vm_number, host_number)
     if count_ping_replies(1, 2) == 0 or count_ping_replies(4, 3) == 0:
@@ -44,21 +50,24 @@ def run_test(is_control):
     time.sleep(1)
     if is_control:
         send_router_advertisement("vm1", "fd00:1::")
-    fleet.stop_host(1, signal.SIGTERM)
+    fleet.get_host(1).stop_daemon(signal.SIGTERM)
     if not is_control:
         send_router_advertisement("vm1", "fd00:1::")
-    fleet.start_host(1)
+    fleet.get_host(1).start_daemon()
     time.sleep(4)
     service = open_socket("h1", socket.AF_INET, socket.SOCK_DGRAM)
     service.bind(("192.0.2.1", 9000))
     other_guest = open_socket("vm3", socket.AF_PACKET, socket.SOCK_RAW)
     other_guest.bind(("eth0", ETHER_TYPE))
     # The first address is only for ARP, because h1 answers no request from its peer's address.
-    run_command("ip address add 192.0.2.99/24 dev eth0; ip address add 192.0.2.2/32 dev eth0; "
-                "sysctl -qw net.ipv4.conf.eth0.arp_announce=2", "vm1")
+    run_shell(
+        "ip address add 192.0.2.99/24 dev eth0; ip address add 192.0.2.2/32 dev eth0; "
+        "sysctl -qw net.ipv4.conf.eth0.arp_announce=2",
+        "vm1",
+    )
     sender = open_socket("vm1", socket.AF_INET, socket.SOCK_DGRAM)
     sender.bind(("192.0.2.2", 0))
-    macs = bytes.fromhex((get_vm_mac(3) + get_vm_mac(4)).replace(":", ""))
+    macs = bytes.fromhex((format_mac(3) + format_mac(4)).replace(":", ""))
     packet = struct.pack("!II", 8 << 24, 200 << 8) + macs + struct.pack("!H", ETHER_TYPE)
     for _ in range(DATAGRAM_COUNT):
         sender.sendto(b"from vm1", ("192.0.2.1", 9000))
@@ -67,11 +76,11 @@ def run_test(is_control):
     time.sleep(1.5)
     service_count, guest_count = count_messages(service), count_messages(other_guest)
     is_bug = service_count != 0 or guest_count != 0
-    print(run_command("ip -brief address show bridge1", "h1"), end="")
+    print(run_shell("ip -brief address show bridge1", "h1"), end="")
     print(f"{'BUG' if is_bug else 'OK'}: of {DATAGRAM_COUNT} each, h1's service got "
           f"{service_count} datagrams, and vm3 on network b got {guest_count} frames; "
-          f"status error {fleet.get_status(1).get('error')!r}")
+          f"status error {fleet.get_host(1).get_status().get('error')!r}")
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -8,9 +8,10 @@ used and overlayd has not read yet. --control puts each frame's descriptors next
 import struct
 import time
 
-from device_fleet import (DatagramStream, Fleet, SetupError, count_ping_replies, format_vm,
-                          run_in_private_namespaces)
-from virtio_driver import NET_HEADER_SIZE, RING_SIZE, TRANSMIT_QUEUE, VirtioDriver
+from devices_setup import (RING_SIZE, DatagramStream, DeviceFleet, connect_driver,
+                           count_ping_replies, format_vm)
+from harness import SetupError, run_isolated
+from harness.vhost_user import NET_HEADER_SIZE
 
 DESCRIPTOR_NEXT, DESCRIPTOR_INDIRECT = 1, 4
 DESCRIPTOR_SIZE = 16
@@ -40,12 +41,17 @@ def write_table(driver, frame_index, stride):
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2), format_vm(3, 1, "b", "vhost-user"),
-                      format_vm(4, 2, "b")])
+    fleet = DeviceFleet(
+        2,
+        [
+            format_vm(1, 1), format_vm(2, 2), format_vm(3, 1, "b", "vhost-user"),
+            format_vm(4, 2, "b"),
+        ],
+    )
     fleet.start_hosts()
     fleet.attach_guest(1, 1)
     fleet.attach_guest(2, 2)
-    driver = VirtioDriver(fleet.get_socket_path(3, 1), memory_size=MEMORY_SIZE)
+    driver = connect_driver(fleet.get_socket_path(3, 1), memory_size=MEMORY_SIZE)
     driver.memory.madvise(MADV_POPULATE_WRITE)
     table_addresses = [write_table(driver, index, SEGMENT_SIZE if is_control else SCATTERED_STRIDE)
                        for index in range(RING_SIZE)]
@@ -54,8 +60,7 @@ def run_test(is_control):
     stream = DatagramStream(1, 2)
     time.sleep(0.3)
     for address in table_addresses:
-        driver.offer_buffer(TRANSMIT_QUEUE, DESCRIPTOR_COUNT * DESCRIPTOR_SIZE,
-                            DESCRIPTOR_INDIRECT, address)
+        driver.send_buffer(DESCRIPTOR_COUNT * DESCRIPTOR_SIZE, DESCRIPTOR_INDIRECT, address)
     time.sleep(1)
     result = stream.finish_stream()
     if driver.count_unsent_frames() != 0:
@@ -65,4 +70,4 @@ def run_test(is_control):
     return int(is_delayed)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

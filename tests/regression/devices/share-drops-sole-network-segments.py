@@ -10,8 +10,8 @@ import signal
 import socket
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, open_socket,
-                          run_command, run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, open_socket, run_isolated, run_shell
 
 UDP_SEGMENT = 103
 FRAME_COUNT = 300_000
@@ -21,34 +21,41 @@ PACKET = VXLAN_HEADER + bytes.fromhex("020000000002 020000000001 88b6").ljust(60
 
 
 def get_delivered_count():
-    return int(run_command("grep tap2: /proc/net/dev", "h2").split()[2])
+    return int(run_shell("grep tap2: /proc/net/dev", "h2").split()[2])
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
-    fleet.start_host(1)
-    fleet.start_host(2, program=(os.path.abspath(f"{os.environ['PREVIOUS_RELEASE']}/overlayd")
-                                 if is_control else "overlayd"))
+    fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet.get_host(1).start_daemon()
+    fleet.get_host(2).start_daemon(
+        build=(
+            os.path.abspath(f"{os.environ['PREVIOUS_RELEASE']}/overlayd")
+            if is_control
+            else "overlayd"
+        )
+    )
     for number in (1, 2):
         fleet.attach_guest(number, number)
     if count_ping_replies(1, 2) == 0:
         raise SetupError("vm1 does not reach vm2")
-    run_command("ethtool -K uplink2 tx on")
+    run_shell("ethtool -K uplink2 tx on")
     sender = open_socket("h1", socket.AF_INET, socket.SOCK_DGRAM)
     sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, len(PACKET))
     initial_count = get_delivered_count()
-    fleet.processes["h2"].send_signal(signal.SIGSTOP)
+    fleet.get_host("h2").daemon.send_signal(signal.SIGSTOP)
     for _ in range(FRAME_COUNT // SEGMENT_COUNT):
         sender.sendto(PACKET * SEGMENT_COUNT, ("192.0.2.2", 4789))
-    fleet.processes["h2"].send_signal(signal.SIGCONT)
+    fleet.get_host("h2").daemon.send_signal(signal.SIGCONT)
     deadline = time.monotonic() + 20
     while (count := get_delivered_count() - initial_count) < FRAME_COUNT:
         if time.monotonic() > deadline:
-            print(f"BUG: {count} of {FRAME_COUNT} frames arrived: {fleet.get_nonzero_counters(2)}")
+            print(
+                f"BUG: {count} of {FRAME_COUNT} frames arrived: {fleet.get_host(2).get_counters()}"
+            )
             return 1
         time.sleep(0.1)
     print("OK: every frame arrived")
     return 0
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

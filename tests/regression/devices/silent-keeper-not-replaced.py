@@ -9,22 +9,22 @@ import contextlib
 import signal
 import time
 
-from device_fleet import (BIN_DIRECTORY, Fleet, SetupError, format_vm, run_in_private_namespaces,
-                          wait_until)
+from devices_setup import DeviceFleet, format_vm
+from harness import BIN_DIRECTORY, SetupError, run_isolated, wait_until
 from device_keeper import (find_keeper_pid, freeze_process, make_frames, open_frame_socket,
                            receive_frames)
 
 
 def run_test(is_control):
     def start_restricted_host():
-        fleet.start_service("h1", [
+        fleet.get_host("h1").start_command([
             "nsenter", "--net=/run/netns/h1", "setpriv", "--bounding-set=-all,+net_admin,+net_raw",
             BIN_DIRECTORY / "overlayd", "--config", fleet.directory / "h1/overlayd.toml"])
 
     def is_replaced():
         return find_keeper_pid("/dev/net/tun") not in (None, pid)
 
-    fleet = Fleet(1, [format_vm(1, 1), format_vm(2, 1)])
+    fleet = DeviceFleet(1, [format_vm(1, 1), format_vm(2, 1)])
     start_restricted_host()
     fleet.attach_guest(1, 1, moves_device=True)
     fleet.attach_guest(2, 1)
@@ -39,8 +39,8 @@ def run_test(is_control):
     if is_replaced() == is_control:
         print(f"BUG: the keeper was {'' if is_control else 'not '}replaced")
         return 1
-    fleet.get_status(1)  # It follows the check that stores the devices.
-    fleet.stop_host(1, signal.SIGKILL)
+    fleet.get_host(1).get_status()  # It follows the check that stores the devices.
+    fleet.get_host(1).stop_daemon(signal.SIGKILL)
     sender, receiver = open_frame_socket(1, "tap1"), open_frame_socket(2)
     frames = make_frames(1, 2)
     for frame in frames:
@@ -51,4 +51,4 @@ def run_test(is_control):
     return int(received != frames)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -7,7 +7,7 @@ starts to read after the last is sent. --control sends the same bytes in 600 dat
 
 import time
 
-from device_fleet import run_in_private_namespaces
+from harness import run_isolated
 from small_buffers import IP_PMTUDISC_DONT, SmallBufferFleet
 
 
@@ -32,4 +32,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

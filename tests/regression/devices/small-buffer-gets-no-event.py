@@ -5,12 +5,11 @@
 """
 
 import json
-import os
 import select
 import socket
 
-from device_fleet import (SetupError, get_vm_mac, open_socket, run_command,
-                          run_in_private_namespaces)
+from harness import (SetupError, format_mac, get_fleet_directory, open_socket, run_isolated,
+                     run_shell)
 from small_buffers import IP_PMTUDISC_DO, SmallBufferFleet
 
 
@@ -19,10 +18,10 @@ def run_test(is_control):
     fleet = SmallBufferFleet(IP_PMTUDISC_DO)
     subscribers = [socket.socket(socket.AF_UNIX) for _ in range(2)]
     for number, subscriber in enumerate(subscribers, 1):
-        subscriber.connect(f"{os.environ['FLEET_DIRECTORY']}/h{number}/run/events.sock")
-    run_command("ip link set tap1 mtu 9200", "h1")
-    run_command("ip link set eth0 mtu 9200", "vm1")
-    header = bytes.fromhex(f"{get_vm_mac(2)}{get_vm_mac(1)}88b6".replace(":", ""))
+        subscriber.connect(f"{get_fleet_directory()}/h{number}/run/events.sock")
+    run_shell("ip link set tap1 mtu 9200", "h1")
+    run_shell("ip link set eth0 mtu 9200", "vm1")
+    header = bytes.fromhex(f"{format_mac(2)}{format_mac(1)}88b6".replace(":", ""))
     open_socket("vm1", socket.AF_PACKET, socket.SOCK_RAW).sendto(
         header.ljust(9200 if is_control else 8000, b"x"), ("eth0", 0))
     events = [json.loads(subscriber.makefile().readline())
@@ -35,4 +34,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -8,7 +8,7 @@ The signalled MTU must be the largest that fits, and a packet without DF must be
 import select
 import socket
 
-from device_fleet import run_in_private_namespaces
+from harness import run_isolated
 from small_buffers import (BUFFER_MTU, IP_MTU_DISCOVER, IP_PMTUDISC_DO, IP_PMTUDISC_DONT,
                            SmallBufferFleet)
 
@@ -34,4 +34,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

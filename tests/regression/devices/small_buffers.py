@@ -4,8 +4,9 @@ import contextlib
 import socket
 import time
 
-from device_fleet import Fleet, SetupError, format_vm, get_vm_mac, open_socket, run_command
-from virtio_driver import NET_HEADER_SIZE, VirtioDriver
+from devices_setup import DeviceFleet, connect_driver, format_vm
+from harness import SetupError, format_mac, open_socket, run_shell
+from harness.vhost_user import NET_HEADER_SIZE
 
 IP_MTU_DISCOVER, IP_PMTUDISC_DONT, IP_PMTUDISC_DO = 10, 0, 2
 BUFFER_MTU = 1504
@@ -14,11 +15,13 @@ DESTINATION = ("10.0.0.2", 9000)
 
 class SmallBufferFleet:
     def __init__(self, mtu_discovery):
-        fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2, port="vhost-user")], mtu=9100)
+        fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2, port="vhost-user")], mtu=9100)
         fleet.start_hosts()
         fleet.attach_guest(1, 1, mtu=9000)
-        run_command(f"ip neighbor add 10.0.0.2 lladdr {get_vm_mac(2)} dev eth0", "vm1")
-        self._driver = VirtioDriver(fleet.get_socket_path(2, 2), NET_HEADER_SIZE + 14 + BUFFER_MTU)
+        run_shell(f"ip neighbor add 10.0.0.2 lladdr {format_mac(2)} dev eth0", "vm1")
+        self._driver = connect_driver(
+            fleet.get_socket_path(2, 2), NET_HEADER_SIZE + 14 + BUFFER_MTU
+        )
         self.sender = open_socket("vm1", socket.AF_INET, socket.SOCK_DGRAM)
         self.sender.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, mtu_discovery)
         self.sender.connect(DESTINATION)

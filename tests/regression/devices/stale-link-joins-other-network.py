@@ -11,8 +11,8 @@ import struct
 import threading
 import time
 
-from device_fleet import (Fleet, SetupError, format_vm, get_vm_mac, run_in_private_namespaces)
-from virtio_driver import VirtioDriver
+from devices_setup import DeviceFleet, connect_driver, format_vm
+from harness import SetupError, format_mac, run_isolated
 
 FRAME_COUNT = 20
 
@@ -20,7 +20,7 @@ FRAME_COUNT = 20
 def reconnect_guest(socket_path, drivers, is_finished):
     while not is_finished.wait(0.01):
         try:
-            driver = VirtioDriver(socket_path)
+            driver = connect_driver(socket_path)
             driver.connection.send(struct.pack("III", 1, 1, 0))
             if driver.connection.recv(20):
                 drivers.append(driver)
@@ -30,36 +30,44 @@ def reconnect_guest(socket_path, drivers, is_finished):
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, "a", "vhost-user"), format_vm(4, 2, "b", "vhost-user"),
-                      *(format_vm(number, 1, "b") for number in range(10, 50))])
+    fleet = DeviceFleet(
+        2,
+        [
+            format_vm(1, 1, "a", "vhost-user"), format_vm(4, 2, "b", "vhost-user"),
+            *(format_vm(number, 1, "b") for number in range(10, 50)),
+        ],
+    )
     fleet.start_hosts()
     socket_path = fleet.get_socket_path(1, 1)
-    first_connection = VirtioDriver(socket_path)
-    path = fleet.directory / "inventory.toml"
+    first_connection = connect_driver(socket_path)
+    path = fleet.inventory_path
     path.write_text(path.read_text().replace('"vm1"', '"web"'))
-    fleet.run_overlayctl(f"apply {path} --wait --accept-mtu-reduction")
-    fleet.stop_host(1, signal.SIGTERM)
+    fleet.run_overlayctl_line(f"apply {path} --wait --accept-mtu-reduction")
+    fleet.get_host(1).stop_daemon(signal.SIGTERM)
     if first_connection.connection.recv(1):
         raise SetupError("the guest's first connection is still open")
-    fleet.run_overlayctl("vm remove web")
-    fleet.run_overlayctl(f"vm add {'other' if is_control else 'web'} --network b --host h1 "
-                         f"--mac {get_vm_mac(3)} --accept-mtu-reduction")
+    fleet.run_overlayctl_line("vm remove web")
+    fleet.run_overlayctl_line(
+        f"vm add {'other' if is_control else 'web'} --network b --host h1 "
+        f"--mac {format_mac(3)} --accept-mtu-reduction"
+    )
     drivers, is_finished = [], threading.Event()
     threading.Thread(target=reconnect_guest, args=(socket_path, drivers, is_finished),
                      daemon=True).start()
-    fleet.start_host(1)
+    fleet.get_host(1).start_daemon()
     time.sleep(3)
     is_finished.set()
-    sender = VirtioDriver(fleet.get_socket_path(4, 2))
-    frame = bytes.fromhex((get_vm_mac(3) + get_vm_mac(4)).replace(":", "") + "88b6")
+    sender = connect_driver(fleet.get_socket_path(4, 2))
+    frame = bytes.fromhex((format_mac(3) + format_mac(4)).replace(":", "") + "88b6")
     for _ in range(FRAME_COUNT):
         sender.send_frame(frame.ljust(80, b"x"))
     time.sleep(2)
     leaked_count = sum(item.startswith(frame) for driver in drivers
                        for item in driver.receive_frames())
     print(f"{'BUG' if leaked_count else 'OK'}: network a's guest got {leaked_count} of "
-          f"{FRAME_COUNT} frames of network b; status error {fleet.get_status(1).get('error')!r}")
+          f"{FRAME_COUNT} frames of network b; "
+          f"status error {fleet.get_host(1).get_status().get('error')!r}")
     return int(leaked_count != 0)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -13,9 +13,8 @@ import struct
 import sys
 import time
 
-from device_fleet import (Fleet, SetupError, enter_namespace, format_vm, get_vm_mac, open_socket,
-                          run_command, run_in_private_namespaces)
-from virtio_driver import VirtioDriver
+from devices_setup import DeviceFleet, connect_driver, format_vm
+from harness import SetupError, enter_namespace, format_mac, open_socket, run_isolated, run_shell
 
 TUNSETIFF, IFF_TAP, IFF_NO_PI = 0x400454CA, 0x0002, 0x1000
 ETHER_TYPE = 0x88B6
@@ -32,7 +31,7 @@ class TapLink:
             self._descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
         fcntl.ioctl(self._descriptor, TUNSETIFF,
                     struct.pack("16sH22x", b"eth0", IFF_TAP | IFF_NO_PI))
-        run_command(f"ip address add {address}/24 dev eth0; ip link set eth0 up", namespace)
+        run_shell(f"ip address add {address}/24 dev eth0; ip link set eth0 up", namespace)
 
     def send_frame(self, frame):
         os.write(self._descriptor, frame)
@@ -53,26 +52,36 @@ def open_guest_socket(namespace, device):
 
 
 def make_frame(source_number, destination_number, letter):
-    addresses = (get_vm_mac(destination_number) + get_vm_mac(source_number)).replace(":", "")
+    addresses = (format_mac(destination_number) + format_mac(source_number)).replace(":", "")
     return bytes.fromhex(addresses) + ETHER_TYPE.to_bytes(2, "big") + letter * PAYLOAD_SIZE
 
 
 def run_test(is_control):
-    fleet = Fleet(1, [format_vm(1, 1), format_vm(2, 9), format_vm(3, 1, "b"), format_vm(4, 9, "b"),
-                      '[[host]]\nname = "h9"\naddress = "192.0.2.9"\nmanaged = false\n'])
-    run_command("ip link delete uplink1; ip netns add h9")
+    fleet = DeviceFleet(
+        1,
+        [
+            format_vm(1, 1), format_vm(2, 9), format_vm(3, 1, "b"), format_vm(4, 9, "b"),
+            '[[host]]\nname = "h9"\naddress = "192.0.2.9"\nmanaged = false\n',
+        ],
+    )
+    run_shell("ip link delete uplink1; ip netns add h9")
     if is_control:
         uplink = TapLink("h1", "192.0.2.1")
-        run_command("ip link set eth0 mtu 1600", "h1")
+        run_shell("ip link set eth0 mtu 1600", "h1")
         fleet.start_hosts()
     else:
-        fleet.write_config(1, "vhost-user", uplink_lines='socket_paths = ["uplink.sock"]')
+        fleet.get_host(1).configure_uplink(
+            "vhost-user", uplink_lines='socket_paths = ["uplink.sock"]'
+        )
         fleet.start_hosts()
-        uplink = VirtioDriver(f"{fleet.directory}/h1/uplink.sock")
+        uplink = connect_driver(f"{fleet.directory}/h1/uplink.sock")
     kernel_link = TapLink("h9", "192.0.2.9")
     for vni in (100, 200):
-        run_command(f"ip link add vxlan{vni} mtu 1500 up type vxlan id {vni} local 192.0.2.9 "
-                    f"remote 192.0.2.1 dstport 4789 {CHECKSUM_OPTION}", "h9")
+        run_shell(
+            f"ip link add vxlan{vni} mtu 1500 up type vxlan id {vni} local 192.0.2.9 "
+            f"remote 192.0.2.1 dstport 4789 {CHECKSUM_OPTION}",
+            "h9",
+        )
     sender_a, sender_b = (open_guest_socket("h9", f"vxlan{vni}") for vni in (100, 200))
     receiver = open_guest_socket("h1", "tap1")
     frame_a, frame_b = make_frame(2, 1, b"a"), make_frame(4, 3, b"b")
@@ -123,4 +132,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

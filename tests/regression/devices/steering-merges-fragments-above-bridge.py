@@ -7,8 +7,8 @@ it. Beside a second port, that port must. With --control, the datagram needs no 
 
 import socket
 
-from device_fleet import (BIN_DIRECTORY, Fleet, SetupError, count_ping_replies, format_vm,
-                          get_vm_mac, open_socket, run_command, run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import BIN_DIRECTORY, SetupError, format_mac, open_socket, run_isolated, run_shell
 
 
 def is_delivered(namespace, payload):
@@ -25,33 +25,42 @@ def is_delivered(namespace, payload):
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
-    fleet.start_host(1)
-    run_command("ip netns add vm2; ip netns add second")
-    run_command("ip link add bridge2 up type bridge; ip tuntap add tap2 mode tap; "
-                "ip link set tap2 master bridge2 up; "
-                "ip link add link bridge2 name eth0 netns vm2 type macvlan", "h2")
-    run_command(f"ip link set eth0 address {get_vm_mac(2)} up; "
-                "ip address add 10.0.0.2/24 dev eth0", "vm2")
+    fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet.get_host(1).start_daemon()
+    run_shell("ip netns add vm2; ip netns add second")
+    run_shell(
+        "ip link add bridge2 up type bridge; ip tuntap add tap2 mode tap; "
+        "ip link set tap2 master bridge2 up; "
+        "ip link add link bridge2 name eth0 netns vm2 type macvlan",
+        "h2",
+    )
+    run_shell(
+        f"ip link set eth0 address {format_mac(2)} up; " "ip address add 10.0.0.2/24 dev eth0",
+        "vm2",
+    )
     # `ip netns exec` mounts the namespace's sysfs.
-    run_command("ip netns exec h2 sh -c 'echo 1 > /sys/class/net/tap2/queues/rx-0/rps_cpus'")
-    fleet.start_service("h2", ["ip", "netns", "exec", "h2", BIN_DIRECTORY / "overlayd",
-                               "--config", fleet.directory / "h2/overlayd.toml"])
+    run_shell("ip netns exec h2 sh -c 'echo 1 > /sys/class/net/tap2/queues/rx-0/rps_cpus'")
+    fleet.get_host("h2").start_command(
+        [
+            "ip", "netns", "exec", "h2", BIN_DIRECTORY / "overlayd", "--config",
+            fleet.directory / "h2/overlayd.toml",
+        ]
+    )
     fleet.attach_guest(1, 1)
     if count_ping_replies(1, 2) == 0:
         raise SetupError("vm1 does not reach vm2")
     payload = bytes(range(250)) * (4 if is_control else 36)
     deliveries = [is_delivered("vm2", payload)]
-    run_command("ip link add port up master bridge2 type veth peer name eth0 netns second", "h2")
-    run_command("ip link set eth0 up; ip address add 10.0.0.3/24 dev eth0", "second")
+    run_shell("ip link add port up master bridge2 type veth peer name eth0 netns second", "h2")
+    run_shell("ip link set eth0 up; ip address add 10.0.0.3/24 dev eth0", "second")
     if count_ping_replies(1, 2) == 0:
         raise SetupError("vm1 does not reach vm2 beside the second port")
     deliveries.append(is_delivered("second", payload))
-    fragment_count = int(run_command("nstat -asz IpReasmReqds", "h2").split()[2])
+    fragment_count = int(run_shell("nstat -asz IpReasmReqds", "h2").split()[2])
     is_bug = fragment_count != 0 or not all(deliveries)
     print(f"{'BUG' if is_bug else 'OK'}: h2 queued {fragment_count} fragments; the datagrams "
           f"arrived: {deliveries}")
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

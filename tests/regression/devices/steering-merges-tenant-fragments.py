@@ -9,18 +9,22 @@ import random
 import socket
 import time
 
-from device_fleet import (BIN_DIRECTORY, Fleet, SetupError, count_ping_replies, format_vm,
-                          open_socket, run_command, run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import BIN_DIRECTORY, SetupError, open_socket, run_isolated, run_shell
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
-    fleet.start_host(1)
-    run_command("ip tuntap add tap2 mode tap; ip link set tap2 up", "h2")
+    fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet.get_host(1).start_daemon()
+    run_shell("ip tuntap add tap2 mode tap; ip link set tap2 up", "h2")
     # `ip netns exec` mounts the namespace's sysfs.
-    run_command("ip netns exec h2 sh -c 'echo 1 > /sys/class/net/tap2/queues/rx-0/rps_cpus'")
-    fleet.start_service("h2", ["ip", "netns", "exec", "h2", BIN_DIRECTORY / "overlayd",
-                               "--config", fleet.directory / "h2/overlayd.toml"])
+    run_shell("ip netns exec h2 sh -c 'echo 1 > /sys/class/net/tap2/queues/rx-0/rps_cpus'")
+    fleet.get_host("h2").start_command(
+        [
+            "ip", "netns", "exec", "h2", BIN_DIRECTORY / "overlayd", "--config",
+            fleet.directory / "h2/overlayd.toml",
+        ]
+    )
     fleet.attach_guest(1, 1)
     fleet.attach_guest(2, 2)
     if count_ping_replies(1, 2) == 0:
@@ -36,11 +40,11 @@ def run_test(is_control):
         sender.sendto(payload, ("10.0.0.255", 9000))
         is_intact &= receiver.recv(1 << 16) == payload
         time.sleep(0.05)
-    fragment_count = int(run_command("nstat -asz IpReasmReqds", "h2").split()[2])
+    fragment_count = int(run_shell("nstat -asz IpReasmReqds", "h2").split()[2])
     is_bug = fragment_count != 0 or not is_intact
     print(f"{'BUG' if is_bug else 'OK'}: h2 queued {fragment_count} fragments; the datagrams are "
           f"intact: {is_intact}")
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

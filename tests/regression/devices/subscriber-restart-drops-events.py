@@ -10,8 +10,8 @@ import json
 import socket
 import time
 
-from device_fleet import Fleet, format_vm, run_in_private_namespaces
-from virtio_driver import VirtioDriver
+from devices_setup import DeviceFleet, connect_driver, format_vm
+from harness import run_isolated
 
 FRAME_COUNT = 2000
 
@@ -24,9 +24,9 @@ def connect_subscriber(fleet):
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
+    fleet = DeviceFleet(2, [format_vm(1, 1, port="vhost-user"), format_vm(2, 2)])
     fleet.start_hosts()
-    driver = VirtioDriver(fleet.get_socket_path(1, 1))
+    driver = connect_driver(fleet.get_socket_path(1, 1))
     with contextlib.nullcontext() if is_control else connect_subscriber(fleet):
         for _ in range(FRAME_COUNT):
             driver.send_frame(bytes.fromhex("02000000000202000000000188b6").ljust(1700, b"x"))
@@ -43,4 +43,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -11,11 +11,11 @@ import socket
 import struct
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, get_vm_mac,
-                          open_socket, run_command, run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, format_mac, open_socket, run_isolated, run_shell
 
 ETHER_TYPE = 0x88B6
-LINK_HEADER = bytes.fromhex((get_vm_mac(2) + get_vm_mac(1)).replace(":", "") + f"{ETHER_TYPE:x}")
+LINK_HEADER = bytes.fromhex((format_mac(2) + format_mac(1)).replace(":", "") + f"{ETHER_TYPE:x}")
 
 
 def open_packet_socket(namespace, device):
@@ -26,22 +26,22 @@ def open_packet_socket(namespace, device):
 
 def run_test(is_control):
     frame_count = 3000 if is_control else 8000
-    fleet = Fleet(3, [format_vm(1, 1), format_vm(2, 3)])
+    fleet = DeviceFleet(3, [format_vm(1, 1), format_vm(2, 3)])
     fleet.start_hosts()
     fleet.attach_guest(1, 1)
     fleet.attach_guest(2, 3)
     if count_ping_replies(1, 2) == 0:
         raise SetupError("vm1 does not reach vm2")
-    run_command("sysctl -qw net.ipv6.conf.eth0.disable_ipv6=1; ip address flush dev eth0", "vm1")
-    fleet.run_overlayctl("vm move vm1 h2 --wait")
+    run_shell("sysctl -qw net.ipv6.conf.eth0.disable_ipv6=1; ip address flush dev eth0", "vm1")
+    fleet.run_overlayctl_line("vm move vm1 h2 --wait")
     receiver = open_packet_socket("vm2", "eth0")
     old_sender, new_sender = open_packet_socket("vm1", "eth0"), open_packet_socket("h2", "tap1")
-    fleet.processes["h1"].send_signal(signal.SIGSTOP)
+    fleet.get_host("h1").daemon.send_signal(signal.SIGSTOP)
     for number in range(frame_count + 1):
         sender = old_sender if number < frame_count else new_sender
         sender.send((LINK_HEADER + struct.pack("!I", number)).ljust(60, b"\0"))
     time.sleep(0.2)
-    fleet.processes["h1"].send_signal(signal.SIGCONT)
+    fleet.get_host("h1").daemon.send_signal(signal.SIGCONT)
     time.sleep(6)
     numbers = []
     with contextlib.suppress(BlockingIOError):
@@ -50,8 +50,8 @@ def run_test(is_control):
     is_bug = numbers != list(range(frame_count + 1))
     print(f"{'BUG' if is_bug else 'OK'}: {len(numbers)} of {frame_count + 1} frames arrived, "
           f"{'in' if numbers == sorted(numbers) else 'out of'} order; h1's counters: "
-          f"{fleet.get_nonzero_counters(1)}")
+          f"{fleet.get_host(1).get_counters()}")
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -11,8 +11,8 @@ import ctypes
 import signal
 import struct
 
-from device_fleet import (BIN_DIRECTORY, LIBC, Fleet, SetupError, format_vm, get_vm_mac,
-                          run_in_private_namespaces, wait_until)
+from devices_setup import DeviceFleet, format_vm
+from harness import BIN_DIRECTORY, LIBC, SetupError, format_mac, run_isolated, wait_until
 from guest_process import GuestProcess
 
 PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 22, 2
@@ -33,33 +33,38 @@ def disable_peer_pidfd():
 
 
 def reuse_name(fleet, number, network):
-    fleet.run_overlayctl(f"vm remove vm{number}")
-    fleet.run_overlayctl(f"vm add vm{number} --network {network} --host h{number} "
-                         f"--mac {get_vm_mac(10 + number)} --accept-mtu-reduction")
+    fleet.run_overlayctl_line(f"vm remove vm{number}")
+    fleet.run_overlayctl_line(
+        f"vm add vm{number} --network {network} --host h{number} "
+        f"--mac {format_mac(10 + number)} --accept-mtu-reduction"
+    )
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(number, number, "a", "vhost-user") for number in (1, 2)])
-    fleet.start_host(1)
+    fleet = DeviceFleet(2, [format_vm(number, number, "a", "vhost-user") for number in (1, 2)])
+    fleet.get_host(1).start_daemon()
     disable_peer_pidfd()
-    fleet.start_service("h2", ["nsenter", "--net=/run/netns/h2", "unshare", "--pid", "--kill-child",
-                               "--mount-proc", BIN_DIRECTORY / "overlayd", "--config",
-                               fleet.directory / "h2/overlayd.toml"])
-    fleet.run_overlayctl("wait")
+    fleet.get_host("h2").start_command(
+        [
+            "nsenter", "--net=/run/netns/h2", "unshare", "--pid", "--kill-child", "--mount-proc",
+            BIN_DIRECTORY / "overlayd", "--config", fleet.directory / "h2/overlayd.toml",
+        ]
+    )
+    fleet.run_overlayctl_line("wait")
     guests = {number: GuestProcess(fleet.get_socket_path(number, number)) for number in (1, 2)}
     wait_until(guests[2].is_admitted, "vm2's guest is admitted")
-    fleet.stop_host(1, signal.SIGTERM)
+    fleet.get_host(1).stop_daemon(signal.SIGTERM)
     for number in guests:
         reuse_name(fleet, number, "a" if is_control else "b")
-    fleet.start_host(1)
-    fleet.run_overlayctl("wait")
+    fleet.get_host(1).start_daemon()
+    fleet.run_overlayctl_line("wait")
     for number, guest in guests.items():
         results = [guest.is_admitted() for _ in range(2)]
         if results != [is_control] * 2:
             print(f"BUG: admissions of vm{number}'s previous guest: {results}")
             return 1
         if not is_control:
-            wait_until(lambda: "refuses" in fleet.get_status(number).get("error", ""),
+            wait_until(lambda: "refuses" in fleet.get_host(number).get_status().get("error", ""),
                        "status has the refusal")
         if not GuestProcess(fleet.get_socket_path(number, number)).is_admitted():
             print(f"BUG: vm{number}'s new guest is refused")
@@ -68,4 +73,4 @@ def run_test(is_control):
     return 0
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -12,8 +12,8 @@ import struct
 import sys
 import time
 
-from device_fleet import Fleet, format_vm, get_vm_mac, open_socket, run_in_private_namespaces
-from virtio_driver import VirtioDriver
+from devices_setup import DeviceFleet, connect_driver, format_vm
+from harness import format_mac, open_socket, run_isolated
 
 HOST_MAC = "02:00:00:00:02:01"
 PACKET_COUNT = 20
@@ -36,19 +36,27 @@ def make_packet(addresses, protocol, payload, identification, fragment_field=0, 
 
 def run_test(is_control):
     marks_congestion = "--ecn" in sys.argv
-    fleet = Fleet(1, [format_vm(1, 1), format_vm(2, 9),
-                      '[[host]]\nname = "h9"\naddress = "198.51.100.9"\nmanaged = false\n'])
+    fleet = DeviceFleet(
+        1,
+        [
+            format_vm(1, 1), format_vm(2, 9),
+            '[[host]]\nname = "h9"\naddress = "198.51.100.9"\nmanaged = false\n',
+        ],
+    )
     path = f"{fleet.directory}/uplink.sock"
-    fleet.write_config(1, "vhost-user", uplink_lines=f'socket_paths = ["{path}"]\n'
-                       f'mac = "{HOST_MAC}"\nnext_hop_mac = "02:00:00:00:03:01"')
+    fleet.get_host(1).configure_uplink(
+        "vhost-user",
+        uplink_lines=f'socket_paths = ["{path}"]\n'
+        f'mac = "{HOST_MAC}"\nnext_hop_mac = "02:00:00:00:03:01"',
+    )
     fleet.start_hosts()
-    driver = VirtioDriver(path)
+    driver = connect_driver(path)
     fleet.attach_guest(1, 1)
     receiver = open_socket("vm1", socket.AF_INET, socket.SOCK_RAW, PROTOCOL)
     receiver.settimeout(1)
     time.sleep(0.5)
     for number in range(PACKET_COUNT):
-        frame = (parse_mac(get_vm_mac(1) + get_vm_mac(2)) + b"\x08\x00"
+        frame = (parse_mac(format_mac(1) + format_mac(2)) + b"\x08\x00"
                  + make_packet(("10.0.0.2", "10.0.0.1"), PROTOCOL, bytes(1480), number))
         datagram = struct.pack("!4HII", 50000, 4789, 16 + len(frame), 0, 8 << 24, 100 << 8) + frame
         for router_number, payload, fragment_field, ecn in (
@@ -68,4 +76,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

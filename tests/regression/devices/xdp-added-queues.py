@@ -9,8 +9,8 @@ each to vm1. --control sets the four queues before overlayd starts.
 import socket
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, get_vm_mac,
-                          open_socket, run_command, run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, format_mac, open_socket, run_isolated, run_shell
 
 FLOW_COUNT = 32
 ROUND_COUNT = 30
@@ -18,18 +18,23 @@ ROUND_COUNT = 30
 
 def set_queue_count(queue_count):
     # A veth device receives on the queue on which its peer sends.
-    run_command(f"ethtool -L eth0 rx {queue_count} tx {queue_count}", "h1")
-    run_command(f"ethtool -L uplink1 rx {queue_count} tx {queue_count}")
+    run_shell(f"ethtool -L eth0 rx {queue_count} tx {queue_count}", "h1")
+    run_shell(f"ethtool -L uplink1 rx {queue_count} tx {queue_count}")
 
 
 def create_unmanaged_host(fleet):
-    run_command("ip netns add h9; ip netns add vm2")
-    fleet.create_uplink(9)
-    run_command("ip link add vxlan0 type vxlan id 100 local 192.0.2.9 remote 192.0.2.1 "
-                "dstport 4789 dev eth0; ethtool -K vxlan0 tx off; "
-                "ip link set vxlan0 netns vm2", "h9")
-    run_command(f"ip link set vxlan0 address {get_vm_mac(2)} up; "
-                "ip address add 10.0.0.2/24 dev vxlan0", "vm2")
+    run_shell("ip netns add h9; ip netns add vm2")
+    fleet.underlay.create_uplink(9)
+    run_shell(
+        "ip link add vxlan0 type vxlan id 100 local 192.0.2.9 remote 192.0.2.1 "
+        "dstport 4789 dev eth0; ethtool -K vxlan0 tx off; "
+        "ip link set vxlan0 netns vm2",
+        "h9",
+    )
+    run_shell(
+        f"ip link set vxlan0 address {format_mac(2)} up; " "ip address add 10.0.0.2/24 dev vxlan0",
+        "vm2",
+    )
 
 
 def count_lost_datagrams(receiver):
@@ -49,12 +54,17 @@ def count_lost_datagrams(receiver):
 
 
 def run_test(is_control):
-    fleet = Fleet(3, [format_vm(1, 1), format_vm(2, 9), format_vm(3, 3),
-                      '[[host]]\nname = "h9"\naddress = "192.0.2.9"\nmanaged = false\n'])
-    run_command("ip link delete uplink1")
-    fleet.create_uplink(1, "numrxqueues 4 numtxqueues 4")
+    fleet = DeviceFleet(
+        3,
+        [
+            format_vm(1, 1), format_vm(2, 9), format_vm(3, 3),
+            '[[host]]\nname = "h9"\naddress = "192.0.2.9"\nmanaged = false\n',
+        ],
+    )
+    run_shell("ip link delete uplink1")
+    fleet.underlay.create_uplink(1, "numrxqueues 4 numtxqueues 4")
     set_queue_count(4 if is_control else 1)
-    fleet.write_config(1, "af-xdp")
+    fleet.get_host(1).configure_uplink("af-xdp")
     fleet.start_hosts()
     create_unmanaged_host(fleet)
     fleet.attach_guest(1, 1)
@@ -66,13 +76,15 @@ def run_test(is_control):
     set_queue_count(4)
     time.sleep(3)
     lost_counts = count_lost_datagrams(receiver)
-    status = fleet.get_status(1)
+    status = fleet.get_host(1).get_status()
     errors = {name: value for name, value in status.items() if "error" in name and value}
-    drops = {name: value for name, value in fleet.get_nonzero_counters(1).items() if "drop" in name}
+    drops = {
+        name: value for name, value in fleet.get_host(1).get_counters().items() if "drop" in name
+    }
     is_bug = any(lost_counts.values()) or bool(errors)
     print(f"{'BUG' if is_bug else 'OK'}: lost of {FLOW_COUNT * ROUND_COUNT} per source: "
           f"{lost_counts}; h1's errors: {errors}; its drop counters: {drops}")
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

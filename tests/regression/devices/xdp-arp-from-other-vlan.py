@@ -10,8 +10,8 @@ import socket
 import struct
 import time
 
-from device_fleet import (DatagramStream, Fleet, SetupError, count_ping_replies, format_vm,
-                          run_in_private_namespaces)
+from devices_setup import DatagramStream, DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, run_isolated
 
 FOREIGN_MAC = bytes.fromhex("02aa00000002")
 
@@ -26,8 +26,8 @@ def send_tagged_arp_request():
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
-    fleet.write_config(1, "udp" if is_control else "af-xdp")
+    fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet.get_host(1).configure_uplink("udp" if is_control else "af-xdp")
     fleet.start_hosts()
     fleet.attach_guest(1, 1)
     fleet.attach_guest(2, 2)
@@ -43,4 +43,4 @@ def run_test(is_control):
     return int(is_bug)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -9,32 +9,47 @@ import os
 import socket
 import time
 
-from device_fleet import (Fleet, SetupError, count_ping_replies, format_vm, get_vm_mac,
-                          open_socket, run_command, run_in_private_namespaces)
+from devices_setup import DeviceFleet, count_ping_replies, format_vm
+from harness import SetupError, format_mac, open_socket, run_isolated, run_shell
 
 DATAGRAM_COUNT = 400
 
 
 def create_unmanaged_host(fleet):
-    run_command("ip netns add h9; ip netns add h254; ip netns add vm2")
-    fleet.create_uplink(254)
-    run_command("ip link add eth1 up mtu 1600 type veth peer name eth0 mtu 1600 netns h9; "
-                "ip link set eth0 mtu 1500; ip address add 198.51.100.254/24 dev eth1; "
-                "sysctl -qw net.ipv4.ip_forward=1", "h254")
-    run_command("ip link set eth0 up; ip address add 198.51.100.9/24 dev eth0; "
-                "ip route add default via 198.51.100.254; ip link add vxlan0 mtu 1500 type vxlan "
-                "id 100 local 198.51.100.9 remote 192.0.2.1 dstport 4789; "
-                "ethtool -K vxlan0 tx off; ip link set vxlan0 netns vm2", "h9")
-    run_command(f"ip link set vxlan0 address {get_vm_mac(2)} up; "
-                "ip address add 10.0.0.2/24 dev vxlan0", "vm2")
+    run_shell("ip netns add h9; ip netns add h254; ip netns add vm2")
+    fleet.underlay.create_uplink(254)
+    run_shell(
+        "ip link add eth1 up mtu 1600 type veth peer name eth0 mtu 1600 netns h9; "
+        "ip link set eth0 mtu 1500; ip address add 198.51.100.254/24 dev eth1; "
+        "sysctl -qw net.ipv4.ip_forward=1",
+        "h254",
+    )
+    run_shell(
+        "ip link set eth0 up; ip address add 198.51.100.9/24 dev eth0; "
+        "ip route add default via 198.51.100.254; ip link add vxlan0 mtu 1500 type vxlan "
+        "id 100 local 198.51.100.9 remote 192.0.2.1 dstport 4789; "
+        "ethtool -K vxlan0 tx off; ip link set vxlan0 netns vm2",
+        "h9",
+    )
+    run_shell(
+        f"ip link set vxlan0 address {format_mac(2)} up; " "ip address add 10.0.0.2/24 dev vxlan0",
+        "vm2",
+    )
 
 
 def run_test(is_control):
-    fleet = Fleet(1, [format_vm(1, 1), format_vm(2, 9),
-                      '[[host]]\nname = "h9"\naddress = "198.51.100.9"\nmanaged = false\n'])
-    run_command("ip route add 198.51.100.0/24 via 192.0.2.254", "h1")
+    fleet = DeviceFleet(
+        1,
+        [
+            format_vm(1, 1), format_vm(2, 9),
+            '[[host]]\nname = "h9"\naddress = "198.51.100.9"\nmanaged = false\n',
+        ],
+    )
+    run_shell("ip route add 198.51.100.0/24 via 192.0.2.254", "h1")
     if not is_control:
-        fleet.write_config(1, "af-xdp", uplink_lines='prefix_length = 24\ngateway = "192.0.2.254"')
+        fleet.get_host(1).configure_uplink(
+            "af-xdp", uplink_lines='prefix_length = 24\ngateway = "192.0.2.254"'
+        )
     fleet.start_hosts()
     create_unmanaged_host(fleet)
     fleet.attach_guest(1, 1)
@@ -65,4 +80,4 @@ def run_test(is_control):
     return int(reordered_count != 0)
 
 
-run_in_private_namespaces(run_test)
+run_isolated(run_test)

@@ -11,8 +11,8 @@ import struct
 import threading
 import time
 
-from device_fleet import (Fleet, SetupError, format_vm, open_socket, run_in_private_namespaces,
-                          wait_until)
+from devices_setup import DeviceFleet, format_vm
+from harness import SetupError, open_socket, run_isolated, wait_until
 from qemu_host import QemuHost, download_kernel
 
 ICMP_ECHO_REQUEST = 8
@@ -26,11 +26,11 @@ def record_echo_requests(receiver, numbers):
 
 
 def run_test(is_control):
-    fleet = Fleet(2, [format_vm(1, 1), format_vm(2, 2)])
-    fleet.write_config(1, "af-xdp", "busy_poll_us = 0", device="bond0")
+    fleet = DeviceFleet(2, [format_vm(1, 1), format_vm(2, 2)])
+    fleet.get_host(1).configure_uplink("af-xdp", "busy_poll_us = 0", device="bond0")
     host = QemuHost(fleet, "mode active-backup miimon 100")
     host.run_shell("ip link set bond0 type bond primary eth1")
-    fleet.start_host(2)
+    fleet.get_host(2).start_daemon()
     fleet.attach_guest(2, 2)
     host.start_overlayd()
     numbers = []
@@ -64,4 +64,4 @@ def run_test(is_control):
     return int(bool(late_numbers or repeated_count))
 
 
-run_in_private_namespaces(run_test, download_kernel)
+run_isolated(run_test, download_kernel)
