@@ -131,9 +131,12 @@ class Adoption {
       if (!is_adopted) {
         mark_silent_ports(netlink_, view_, links_, networks_);
         wait_for_ports(daemon);
-        // The kernel serves a port that has appeared meanwhile, and overlayd would block it.
-        give_traffic_to_daemon(daemon.channel, make_change_options(),
-                               [&] { wait_for_ports(daemon); });
+        // The kernel serves a port that has appeared meanwhile, and a VM that is new on
+        // another host. overlayd applies no tables while it binds the ports.
+        give_traffic_to_daemon(daemon.channel, make_change_options(), [&] {
+          wait_for_ports(daemon);
+          options_.wait_for_tables();
+        });
       }
     } catch (const std::runtime_error&) {
       if (!saved_record && !(steering_ && steering_->get_owner() == bridge::kOwnerDaemon)) {

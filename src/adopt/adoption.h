@@ -32,6 +32,8 @@ struct AdoptionOptions {
   ListEchoHosts list_echo_hosts;
   /// Asks a controller for the current inventory.
   std::function<HostView()> read_view;
+  /// Returns once overlayd has applied the current revision.
+  std::function<void()> wait_for_tables;
   /// Records in the inventory whether the host is managed, and waits until that is in effect.
   std::function<void(bool is_managed)> set_managed;
   /// Makes this port the fleet's. Throws RefusalError if another host disagrees.

@@ -200,6 +200,16 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
   client.wait_until(wait);
 }
 
+void wait_for_tables(const Arguments& arguments) {
+  ctl::api::WaitRequest wait;
+  wait.set_revision(0);
+  wait.add_hosts(arguments.host_name);
+  wait.add_required_hosts(arguments.host_name);
+  // This also leaves out the host's agent, which waits for the command's lock.
+  wait.add_confirming_hosts(arguments.host_name);
+  ctl::OperatorClient(arguments.client).wait_until(wait);
+}
+
 void run_adoption_command(const Arguments& arguments, decltype(take_over_host) command,
                           std::string_view owner_name) {
   AdoptionOptions options = arguments.adoption;
@@ -219,6 +229,7 @@ void run_adoption_command(const Arguments& arguments, decltype(take_over_host) c
   options.check_manageable = [&] { check_host_manageable(arguments); };
   options.set_vxlan_port = [&](uint16_t port) { set_fleet_vxlan_port(arguments, port); };
   options.list_echo_hosts = [&] { return list_echo_hosts(arguments); };
+  options.wait_for_tables = [&] { wait_for_tables(arguments); };
   options.set_managed = [&](bool is_managed) { set_host_managed(arguments, is_managed); };
   const std::optional<OwnerChangeResult> result = command(view, options);
   const auto [hold_duration, packet_count] = result.value_or(OwnerChangeResult{});

@@ -90,6 +90,8 @@ class PortBinder {
   std::vector<std::string> bind_ports(std::vector<Link> links, const AdoptedNetworks& networks);
   /// Returns one sentence for each device that carries no traffic.
   std::vector<std::string> list_problems() const;
+  /// True if one of those problems is a failed operation.
+  bool has_failure() const;
   /// The addresses that have a static forwarding entry on the port with that slot.
   std::vector<uint64_t> list_static_macs(uint32_t slot_index) const;
   /// By VNI, the bridges with a VXLAN device that have been bound since the last call.

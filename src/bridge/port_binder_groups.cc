@@ -229,6 +229,12 @@ std::vector<std::string> PortBinder::list_problems() const {
   return problems;
 }
 
+bool PortBinder::has_failure() const {
+  return !filter_error_.empty() || std::ranges::any_of(group_states_, [](const auto& entry) {
+    return entry.second.has_failure;
+  });
+}
+
 std::vector<uint64_t> PortBinder::list_static_macs(uint32_t slot_index) const {
   const auto macs = static_macs_.find(&steering_.get_slots()[slot_index]);
   return macs != static_macs_.end() && owner_ == kOwnerDaemon ? macs->second

@@ -274,7 +274,10 @@ class WaitChecker {
                        fmt::format("its agent has not applied revision {}", request_.revision())));
     }
     // An unmanaged host that runs overlayd, as during an adoption, is waited for.
-    if (!is_connected && (!host.is_managed || (request_.skips_absent_hosts() && !is_required))) {
+    const bool is_being_adopted =
+        is_required && std::ranges::count(request_.confirming_hosts(), name) != 0;
+    if (!is_connected && !is_being_adopted &&
+        (!host.is_managed || (request_.skips_absent_hosts() && !is_required))) {
       return;
     }
     // A host of a move must still have the port after a reboot.

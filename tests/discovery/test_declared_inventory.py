@@ -1,6 +1,9 @@
 """The agent and take-over, while a cloud edits the inventory itself."""
 
-from harness import Layout, LinuxGuest, wait_until
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import FrameStream, Layout, LinuxGuest, TapGuest, wait_until
 from scripted_cloud import wait_for_agents
 
 
@@ -18,6 +21,29 @@ def test_entry_of_a_removed_vm_does_not_block_a_take_over(fleet):
     fleet.run_overlayctl("vm", "remove", removed.name, "--wait")
     assert removed.mac not in h1.run_shell("bridge fdb show")
     h1.take_over()
+
+
+def test_take_over_waits_for_the_entry_of_a_new_remote_vm(fleet):
+    h1, h2 = fleet.create_hosts(2)
+    receiver, _ = map(TapGuest, (h1, h2))
+    fleet.apply_inventory()
+    h1.start_daemon()
+    fleet.run_overlayctl("wait")
+    [port] = re.findall(rf"{h1.address}]?:(\d+) .*overlayd", h1.run_shell("ss -Htnp"))
+    h1.run_command("nft", "add table ip delay; add chain ip delay input { type filter hook input "
+                   f"priority 0; }}; add rule ip delay input tcp dport {port} drop")
+    sender = TapGuest(h2)
+    fleet.apply_inventory()
+    stream = FrameStream(sender, receiver, 100)
+    stream.wait_for_progress()
+    with ThreadPoolExecutor() as executor:
+        take_over = executor.submit(h1.take_over)
+        wait_until(lambda: stream.sent_count >= 300, "the guest has sent for 3 s")
+        h1.run_command("nft", "delete table ip delay")
+    take_over.result()
+    stream.wait_for_progress()
+    report = stream.finish_stream()
+    assert report.is_clean, report
 
 
 def has_flood_entry(host):

@@ -599,7 +599,10 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
   } else if (classifier.is_new) {
     // After a reboot, no guest may send before its rules are known.
     binder.bind_changed_ports(links, [](uint32_t) { return std::nullopt; });
-    std::ranges::move(binder.list_problems(), std::back_inserter(problems));
+    // Without VMs, every port would be named as one that matches none.
+    if (binder.has_failure()) {
+      std::ranges::move(binder.list_problems(), std::back_inserter(problems));
+    }
   }
   update_fast_path(classifier, bound.ifindexes);
   update_record(classifier);
