@@ -74,11 +74,14 @@ void ProxmoxGuests::add_interfaces(std::span<const Link> links, DomainInterfaces
         directory_ / "nodes" / node /
         (guests[id].value("type", "") == "lxc" ? "lxc" : "qemu-server") / (id + ".conf"));
     // The file may have moved since `guests` was read.
-    const bool is_leaving =
-        (settings["lock"] == "migrate" && node == local_node) ||
-        (previous_ids.contains(id) && (settings["lock"] == "migrate" || settings.empty()));
+    const bool may_be_locked = settings.empty() || settings["lock"] == "migrate";
+    const bool is_leaving = (settings["lock"] == "migrate" && node == local_node) ||
+                            (previous_ids.contains(id) && may_be_locked);
     if (is_leaving) {
       leaving_ids_.insert(id);
+    } else if (node != local_node && !may_be_locked) {
+      // The guest has left this device behind.
+      continue;
     }
     interfaces[link.name] = {
         .domain_name = id,

@@ -78,6 +78,26 @@ def test_failed_migration_is_cancelled(fleet):
     assert stream.finish_stream().is_clean
 
 
+def test_move_stays_armed_while_the_old_port_outlasts_its_domain(fleet):
+    h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=2)
+    source = TapGuest(h1)
+    write_domain(h1, source)
+    wait_for_vm(fleet, source.mac)
+    write_domain(h1, source, "migration out")
+    destination = TapGuest(h2, mac=source.mac)
+    write_domain(h2, destination, "migration in")
+    run_hook(h2, destination)
+    remove_domain(h1, source)
+    # The report with this guest also has the old port.
+    later_guest = TapGuest(h1)
+    write_domain(h1, later_guest)
+    wait_for_vm(fleet, later_guest.mac)
+    assert fleet.get_status()["moving_vms"] == [find_vm(fleet, source.mac)["name"]]
+    destination.announce_address()
+    wait_for_vm(fleet, source.mac, host="h2")
+    assert "relocated" not in fleet.run_overlayctl("audit", "--limit=1000").stdout
+
+
 def test_guest_without_libvirt_is_followed_once_its_old_port_is_gone(fleet):
     h1, h2, h3 = create_reporting_hosts(
         fleet, 3, adopted_count=2,

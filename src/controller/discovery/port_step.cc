@@ -179,11 +179,13 @@ class PortPlanner {
     return change;
   }
 
-  /// An operator may arm a move long before the hypervisors act.
+  /// An operator may arm a move long before the hypervisors act. The old port outlasts a domain
+  /// that has left, because overlayd keeps its TAP device open for the unread frames.
   bool has_migration_failed(const schema::Vm& vm) const {
     return inventory_.get_moves().at(vm.name()).is_reported() &&
-           port_.state() == (vm.host_address() == address_ ? schema::PORT_STATE_RUNNING
-                                                           : schema::PORT_STATE_ABSENT);
+           (vm.host_address() == address_
+                ? port_.state() == schema::PORT_STATE_RUNNING && port_.has_domain()
+                : port_.state() == schema::PORT_STATE_ABSENT);
   }
 
   Step cancel_move(const schema::Vm& vm) const {
