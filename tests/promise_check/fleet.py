@@ -355,7 +355,14 @@ link set vx-{network} up
     async def hand_over(self, host):
         old_process = self.processes[f"h{host}"]
         self._exit_watchers.pop(f"h{host}").cancel()
-        await self.start_host(host, "--handover")
+        try:
+            await self.start_host(host, "--handover")
+        except FleetError:
+            if self.processes[f"h{host}"].returncode is None or old_process.returncode is not None:
+                raise
+            # The new process's exit is logged as a failure, and the old one still forwards.
+            self._watch_process(f"h{host}", old_process)
+            return
         if (status := await old_process.wait()) != 0:
             raise FleetError(f"after a handover the old process of h{host} exited with {status}")
 
@@ -416,23 +423,28 @@ link set vx-{network} up
             listener.bind(socket_path)
             await self._spawn(name, [*enter_namespace(namespace or name), *arguments],
                               env={**os.environ, "NOTIFY_SOCKET": socket_path})
-            try:
-                async with asyncio.timeout(READY_TIMEOUT_S):
-                    loop = asyncio.get_running_loop()
-                    while b"READY=1" not in await loop.sock_recv(listener, 4096):
-                        pass
-            except TimeoutError as error:
-                raise FleetError(f"{name} is not ready after {READY_TIMEOUT_S} s") from error
+
+            async def wait_until_ready():
+                while b"READY=1" not in await asyncio.get_running_loop().sock_recv(listener, 4096):
+                    pass
+
+            readiness = asyncio.create_task(wait_until_ready())
+            await asyncio.wait([readiness, self._exit_watchers[name]], timeout=READY_TIMEOUT_S,
+                               return_when=asyncio.FIRST_COMPLETED)
+            if readiness.cancel():
+                raise FleetError(f"{name} has exited, or is not ready after {READY_TIMEOUT_S} s")
 
     async def _spawn(self, name, arguments, **keywords):
         with (self.options.output_directory / f"{name}.log").open("a") as log:
             # Linux shares a CPU between sessions first, and real hosts do not share theirs.
             process = await asyncio.create_subprocess_exec(
                 *arguments, start_new_session=True, **{"stdout": log, "stderr": log, **keywords})
+        self._watch_process(name, process)
+        return process
 
+    def _watch_process(self, name, process):
         async def report_exit():
             self.add_event("failure", message=f"{name} exited with {await process.wait()}")
 
         self.processes[name] = process
         self._exit_watchers[name] = asyncio.create_task(report_exit())
-        return process

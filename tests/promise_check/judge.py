@@ -8,7 +8,7 @@ import math
 
 from edit_judge import check_edits
 from environment import Environment
-from ownership import list_unmanaged_intervals
+from ownership import get_completion_ns, list_unmanaged_intervals
 from plan import (BROADCAST, CONTROLLER_NAMES, ETCD_NAMES, KIND_FRAME, KIND_HOST_STACK,
                   KIND_SUSPECTED, KIND_UNKNOWN, RECEIVED_ROW_LENGTH, SENT_ROW_LENGTH, STAGES,
                   iterate_rows)
@@ -259,7 +259,7 @@ class Judge:
         commands = select_events(self._events, "stage")
         for command, following in itertools.zip_longest(commands, commands[1:]):
             for sample in samples:
-                if (command["end_ns"] < sample["start_ns"]
+                if (get_completion_ns(command) < sample["start_ns"]
                         and (not following or sample["end_ns"] < following["start_ns"])
                         and not has_overlap(self._unmanaged_intervals[sample["host"]],
                                             command["end_ns"], sample["end_ns"])):

@@ -58,15 +58,14 @@ class Rollout:
 
     async def _change_stage(self, command, stage, *options):
         """The judge decides whether faults explain a timeout."""
-        first_ns = self._get_time_ns()
         options += ("--accept-mtu-reduction",) if command == "stage" else ()
-        while True:
-            start_ns = self._get_time_ns()
-            try:
-                await self._fleet.run_overlayctl(command, stage, "--wait", *options)
-                return self._fleet.add_event("stage", first_ns, stage=stage, command=command)
-            except CommandTimeoutError as error:
-                self._fleet.add_event("stage_timeout", start_ns, message=str(error))
+        with self._log_change("stage", stage=stage, command=command):
+            while True:
+                start_ns = self._get_time_ns()
+                try:
+                    return await self._fleet.run_overlayctl(command, stage, "--wait", *options)
+                except CommandTimeoutError as error:
+                    self._fleet.add_event("stage_timeout", start_ns, message=str(error))
 
     async def _repeat_command(self, name, try_command):
         """The judge decides whether a fault or a move explains each failure."""
@@ -80,17 +79,17 @@ class Rollout:
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     @contextlib.contextmanager
-    def _log_owner_change(self, event_type, host, **keys):
+    def _log_change(self, event_type, **keys):
         """A change that the end of the run interrupts is logged too, as unfinished."""
         start_ns, is_finished = self._get_time_ns(), False
         try:
             yield
             is_finished = True
         finally:
-            self._fleet.add_event(event_type, start_ns, host=host, is_finished=is_finished, **keys)
+            self._fleet.add_event(event_type, start_ns, is_finished=is_finished, **keys)
 
     async def _change_owner(self, command, host):
-        with self._log_owner_change(command.replace("-", "_"), host):
+        with self._log_change(command.replace("-", "_"), host=host):
             await self._repeat_command(f"{command} --host h{host}",
                                        lambda: self._fleet.try_owner_change(command, host))
 
@@ -111,25 +110,23 @@ class Rollout:
 
     async def _hand_back_in_waves(self):
         await self._end_moves(self._kernel_hosts)
-        start_ns = self._get_time_ns()
         with contextlib.ExitStack() as logs:
+            logs.enter_context(self._log_change("stage", stage="legacy", command="rollback"))
             for host in self._kernel_hosts:
-                logs.enter_context(self._log_owner_change("hand_back", host))
+                logs.enter_context(self._log_change("hand_back", host=host))
             await self._repeat_command("rollback --hand-back", lambda: self._fleet.try_overlayctl(
                 "rollback", "--hand-back", timeout_s=60))
-        self._fleet.add_event("stage", start_ns, stage="legacy", command="rollback --hand-back")
 
     async def _adopt_in_waves(self):
         async def wait_until_managed(host):
-            with self._log_owner_change("take_over", host, is_in_wave=True):
+            with self._log_change("take_over", host=host, is_in_wave=True):
                 while not await self._is_managed(host):
                     await asyncio.sleep(RETRY_INTERVAL_S)
 
-        start_ns = self._get_time_ns()
         hosts = set(self._kernel_hosts) - self.adopted_hosts
-        await asyncio.gather(*map(wait_until_managed, hosts), self._run_waves())
+        with self._log_change("stage", stage="switched", command="rollout"):
+            await asyncio.gather(*map(wait_until_managed, hosts), self._run_waves())
         self.adopted_hosts |= hosts
-        self._fleet.add_event("stage", start_ns, stage="switched", command="rollout start")
 
     async def _run_waves(self):
         await self._repeat_command("rollout start", lambda: self._fleet.try_overlayctl(

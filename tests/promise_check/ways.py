@@ -3,7 +3,7 @@
 import itertools
 import math
 
-from ownership import list_unmanaged_intervals
+from ownership import get_completion_ns, list_unmanaged_intervals
 from plan import LOSS_REPAIR_NETWORK, STAGES, UNDERLAY_MTU, VXLAN_OVERHEAD
 
 SECOND_NS = 1_000_000_000
@@ -63,7 +63,7 @@ def list_stage_intervals(events, lowest_stage):
         if STAGES.index(event["stage"]) >= STAGES.index(lowest_stage):
             start_ns = start_ns or event["start_ns"]
         elif start_ns:
-            intervals.append((start_ns, event["end_ns"]))
+            intervals.append((start_ns, get_completion_ns(event)))
             start_ns = None
     return intervals + ([(start_ns, math.inf)] if start_ns else [])
 
