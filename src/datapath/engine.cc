@@ -144,6 +144,8 @@ void Engine::apply_tables(const schema::TableUpdate& update) {
   pipeline.moves.apply_tables(update);
   pipeline.fenced_frames.follow_tables();
   pipeline.gateway_sources.follow_tables();
+  // Before the kernel may deliver the later frames of these VMs.
+  pipeline.release_unknown_sources(update);
   pipeline.kernel_sender.follow_tables();
   pipeline.kernel_receiver.follow_update(update);
   implementation_->complete_operation();
@@ -375,8 +377,8 @@ Time Engine::get_next_deadline() const {
   const auto& timers = pipeline.schedule.timers;
   return std::min({timers.empty() ? kNever : timers.top().first, pipeline.ports.get_deadline(),
                    pipeline.moves.get_deadline(), pipeline.control.get_deadline(),
-                   pipeline.gateway_sources.get_deadline(), pipeline.kernel_sender.get_deadline(),
-                   pipeline.kernel_receiver.get_deadline(),
+                   pipeline.gateway_sources.get_deadline(), pipeline.unknown_sources.get_deadline(),
+                   pipeline.kernel_sender.get_deadline(), pipeline.kernel_receiver.get_deadline(),
                    pipeline.neighbor_requests.get_deadline(), implementation_->expiry_at,
                    implementation_->assignment_check_at});
 }
@@ -405,6 +407,7 @@ void Engine::run_timers() {
   if (now >= pipeline.gateway_sources.get_deadline()) {
     pipeline.gateway_sources.run_timers();
   }
+  pipeline.unknown_sources.drop_expired_packets();
   if (now >= pipeline.neighbor_requests.get_deadline()) {
     pipeline.flood_unanswered_requests();
   }

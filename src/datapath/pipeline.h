@@ -13,6 +13,7 @@
 #include "datapath/control_handler.h"
 #include "datapath/decoded_packet.h"
 #include "datapath/membership/gateway_sources.h"
+#include "datapath/membership/unknown_sources.h"
 #include "datapath/neighbors/neighbor_requests.h"
 
 namespace overlay::datapath {
@@ -40,6 +41,8 @@ class Pipeline final : private MoveForwarder, private NeighborRequests::Forwarde
   void send_affected_copies(const schema::TableUpdate& update = {});
   /// Call at the deadline of `neighbor_requests`.
   void flood_unanswered_requests();
+  /// Call once the tables have applied `update`.
+  void release_unknown_sources(const schema::TableUpdate& update);
   size_t poll_uplink();
   bool read_uplink_backlog(std::optional<uint64_t>& token) override;
   /// Takes at most kBatchSize packets.
@@ -66,6 +69,7 @@ class Pipeline final : private MoveForwarder, private NeighborRequests::Forwarde
   RepairReceiver repair_receiver;
   ControlHandler control;
   GatewaySources gateway_sources;
+  UnknownSources unknown_sources{context, tables};
   KernelReceiver kernel_receiver;
   NeighborRequests neighbor_requests{context.config.shared_state->neighbors, tables, *this,
                                      context.counters};
@@ -135,8 +139,9 @@ class Pipeline final : private MoveForwarder, private NeighborRequests::Forwarde
   /// Returns the valid packets, in order.
   std::span<DecodedPacket> decode_packets(std::span<const InboundPacket> packets);
   /// `source` and `destination` are the VMs with the frame's MAC addresses, or null.
+  /// `is_admitted` is as in UnknownSources::HeldPacket.
   void receive_frame(const InboundPacket& packet, const wire::TunnelHeader& header, Vm* source,
-                     Vm* destination, uint16_t allowing_rule);
+                     Vm* destination, uint16_t allowing_rule, bool is_admitted);
   /// The StaleEntryRelay's part of receive_frame(). Returns false if the frame is not its concern.
   bool handle_relay_frame(const InboundPacket& packet, const wire::TunnelHeader& header,
                           const Vm* source, const Vm* destination);

@@ -169,7 +169,7 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
       control.handle_packet(*packet, header.frame);
       moves.on_control_packet();
     } else if (repair_receiver.admit_frame(*packet, header)) [[likely]] {
-      receive_frame(*packet, header, source, destination, allowing_rule);
+      receive_frame(*packet, header, source, destination, allowing_rule, /*is_admitted=*/false);
     }
   }
   if (!shed_broadcast_counts_.empty()) [[unlikely]] {
@@ -265,7 +265,8 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
 [[gnu::always_inline]] inline void Pipeline::receive_frame(const InboundPacket& packet,
                                                            const wire::TunnelHeader& header,
                                                            Vm* source, Vm* destination,
-                                                           uint16_t allowing_rule) {
+                                                           uint16_t allowing_rule,
+                                                           bool is_admitted) {
   SourceTags tags = {.sender = {.option = header.tags, .allowing_rule = allowing_rule}};
   if (!moves.get_relay().empty() && (source == nullptr || is_on_unmanaged_host(*source)))
       [[unlikely]] {
@@ -293,19 +294,25 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
     peer = tables.find_peer(packet.source);
     if (peer == nullptr || source == nullptr || !source->placement.may_send_from(packet.source)) {
       // The path did carry the frame, so it counts in the lane's digest.
-      if (peer != nullptr) {
-        peer->on_frame_received(packet, header.frame);
+      if (peer != nullptr && !is_admitted) {
+        is_admitted = peer->on_frame_received(packet, header.frame) &&
+                      responder.accepts(peer->get_inbound(), packet.format);
         // A VM that is newer than the tables may not know that its destination has left.
         const bool has_left = source == nullptr && destination != nullptr &&
                               destination->host != context.config.address;
         moves.on_misdirected_frame(packet.source, has_left ? destination : source);
+      }
+      if (source == nullptr && (is_admitted || peer == nullptr) &&
+          unknown_sources.hold_packet(
+              packet, {header.vni, ValidatedFrame::from_bytes(header.frame).source}, is_admitted)) {
+        return;
       }
       const bool is_late = source != nullptr && source->placement.has_left(packet.source);
       ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownSource];
       return;
     }
   }
-  if (!admit_peer_frame(*peer, packet, header)) [[unlikely]] {
+  if (!is_admitted && !admit_peer_frame(*peer, packet, header)) [[unlikely]] {
     return;
   }
   if (needs_notice) [[unlikely]] {
@@ -359,6 +366,20 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
     return;
   }
   accept_frame(packet, tags, *source, is_broadcast ? nullptr : destination, frame);
+}
+
+void Pipeline::release_unknown_sources(const schema::TableUpdate& update) {
+  for (const UnknownSources::HeldPacket& held : unknown_sources.follow_update(update)) {
+    if (wire::TunnelHeader header; decode_packet(held.packet, header)) {
+      context.counters[get_format_counter(kReceivedVxlan, held.packet.format)] +=
+          held.is_admitted ? 1 : 0;
+      receive_frame(
+          held.packet, header, tables.find_vm(held.source),
+          tables.find_vm({header.vni, ValidatedFrame::from_bytes(header.frame).destination}),
+          SenderTags().allowing_rule, held.is_admitted);
+      ports.flush();
+    }
+  }
 }
 
 bool Pipeline::accept_for_extra_address(const InboundPacket& packet, const SourceTags& tags,

@@ -153,6 +153,19 @@ def test_first_frames_of_a_new_guest_wait_for_a_late_report(fleet):
     assert report.is_clean, report
 
 
+def test_first_frames_of_a_new_guest_of_an_unmanaged_host_reach_an_adopted_one(fleet):
+    h1, h2, h3 = create_reporting_hosts(fleet, 3, adopted_count=1,
+                                        layout=Layout(has_libvirt_addresses=False))
+    peer = TapGuest(h1)
+    for guest in (peer, TapGuest(h2)):
+        guest.announce_address()
+        wait_for_vm(fleet, guest.mac)
+    fleet.run_overlayctl("wait")
+    # h3 is no peer of h1 yet.
+    for host in (h2, h3):
+        assert_clean_stream(TapGuest(host), peer, destination_mac=BROADCAST_MAC)
+
+
 def test_guest_that_is_unidentified_at_the_take_over_loses_no_frame(fleet):
     h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=0)
     peer, neighbor = TapGuest(h2), TapGuest(h1)

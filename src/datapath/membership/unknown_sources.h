@@ -1,0 +1,51 @@
+// Where hosts report their ports, a VM sends before every host has its entry: an unmanaged host
+// holds no frame, and the hosts apply a revision at different times. So the packets from an unknown
+// address wait here for the tables that list it, and are then judged like any other.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "datapath/tables.h"
+
+namespace overlay::datapath {
+
+class UnknownSources {
+ public:
+  struct HeldPacket {
+    /// Its payload is `bytes`.
+    InboundPacket packet;
+    std::vector<uint8_t> bytes;
+    VmKey source;
+    protocol::Time received_at;
+    /// Its sender was a peer, which has accepted its format and counted it.
+    bool is_admitted;
+  };
+
+  UnknownSources(Context& context, const Tables& tables) : context_(context), tables_(tables) {}
+
+  /// Returns false if the caller must drop `packet`, whose frame has the address `source`.
+  bool hold_packet(const InboundPacket& packet, VmKey source, bool is_admitted);
+  /// Call after the tables have applied `update`. Returns the packets whose source they now list.
+  std::vector<HeldPacket> follow_update(const schema::TableUpdate& update);
+
+  protocol::Time get_deadline() const;
+  void drop_expired_packets();
+
+ private:
+  void return_share(const InboundPacket& packet);
+
+  Context& context_;
+  const Tables& tables_;
+  bool has_reporting_host_ = false;
+  /// In the order of their arrival.
+  std::deque<HeldPacket> packets_;
+  /// By sender.
+  absl::flat_hash_map<wire::Ipv4Address, size_t> byte_counts_;
+  size_t total_byte_count_ = 0;
+  /// The last packets of a removed VM must not pass as those of a successor with its address.
+  std::map<VmKey, protocol::Time> removal_times_;
+};
+
+}  // namespace overlay::datapath
