@@ -12,6 +12,8 @@ CLONE_NEWNS = 0x00020000
 CLONE_NEWNET = 0x40000000
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2] / "src"
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
 
 def pytest_configure(config):
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS | CLONE_NEWNET) != 0:
@@ -32,7 +34,7 @@ def pytest_configure(config):
 
 @pytest.fixture
 def fleet():
-    from daemon_fleet import Fleet
+    from scripted_fleet import ScriptedFleet
     with tempfile.TemporaryDirectory(prefix="overlayd-") as directory:
-        with Fleet(Path(directory)) as instance:
+        with ScriptedFleet(Path(directory)) as instance:
             yield instance

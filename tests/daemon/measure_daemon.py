@@ -9,8 +9,9 @@ import statistics
 import time
 from pathlib import Path
 
-from daemon_fleet import VNI, wait_until
-from tap_guest import FrameStream, Guest
+from harness import wait_until
+from scripted_fleet import VNI
+from windowed_stream import FrameStream
 
 HOST_COUNT = 1000
 PORT_COUNT = 35
@@ -29,7 +30,7 @@ def add_large_tables(fleet, host):
                        host_address=address, tags=[1, 2, 3])
     for index in range(PORT_COUNT - 1):
         tables.networks.add(name=f"network-{index}", vni=100 + index)
-        for mac, address in (1, host.address), (2, 0x7F020000 + index):
+        for mac, address in (1, host.address_value), (2, 0x7F020000 + index):
             tables.vms.add(name=f"small-{index}-{mac}", vni=100 + index, mac=0x020000000000 + mac,
                            host_address=address)
 
@@ -63,8 +64,7 @@ def start_large_host(fleet):
 
 
 def contact_every_peer(host):
-    broadcast = Guest(host.interface, 0xFFFFFFFFFFFF)
-    host.open_guest().send_number(broadcast, 0)
+    host.open_guest().send_frame(b"\xff" * 6, 0)
 
 
 def measure_pause(host):
@@ -117,7 +117,7 @@ def test_handover_pause_with_held_frames(fleet):
     source, destination = first.open_guest(), second.open_guest()
     second.process.pause()
     for number in range(HELD_FRAME_COUNT):
-        source.send_number(destination, number, frame_size=1400)
+        source.send_frame(destination.mac, number, frame_size=1400)
         time.sleep(0.0001)
     print_range(f"\nms paused, {HELD_FRAME_COUNT} frames of 1,400 bytes held",
                 [measure_pause(first) for _ in range(8)])

@@ -9,8 +9,9 @@ from pathlib import Path
 
 import pytest
 from daemon import admin_pb2
-from daemon_fleet import BIN_DIRECTORY, TIMEOUT, wait_until
-from tap_guest import FrameStream
+from harness import BIN_DIRECTORY, wait_until
+from scripted_fleet import TIMEOUT
+from windowed_stream import FrameStream
 
 
 @pytest.mark.parametrize("build, expected", [
@@ -41,7 +42,7 @@ def test_completion_follows_subcommands(words, expected):
     ("name = 'again'", "redefine")])
 def test_invalid_setting_names_file_line_and_cause(fleet, setting, cause):
     host = fleet.add_host(setting)
-    result = host.run_command()
+    result = host.run_subcommand()
     assert result.returncode == 2
     assert f"{host.config_path}:6: " in result.stderr and cause in result.stderr
 
@@ -51,24 +52,24 @@ def test_unusable_tls_key_is_named(fleet):
     key_path = fleet.directory / "key.pem"
     subprocess.run(["openssl", "ecparam", "-genkey", "-name", "prime256v1", "-out", key_path],
                    check=True)
-    result = host.run_command()
+    result = host.run_subcommand()
     assert result.returncode == 2 and "key.pem: key values mismatch" in result.stderr
     key_path.unlink()
-    assert "key.pem: No such file" in host.run_command("check").stderr
+    assert "key.pem: No such file" in host.run_subcommand("check").stderr
 
 
 def test_files_saved_on_windows_are_accepted(fleet):
     host = fleet.add_host()
     for path in host.config_path, fleet.directory / "control.key":
         path.write_bytes(b"\xef\xbb\xbf# note\r\n\r\n" + path.read_bytes().replace(b"\n", b"\r\n"))
-    assert host.run_command("check").returncode == 0
+    assert host.run_subcommand("check").returncode == 0
 
 
 def test_second_process_is_refused_and_first_keeps_its_sockets(fleet):
     host = fleet.add_host()
     host.start_daemon()
     for arguments in [], ["gate", "--runtime-directory", host.runtime_directory]:
-        result = host.run_command(*arguments)
+        result = host.run_subcommand(*arguments)
         assert result.returncode == 1 and "another overlayd holds" in result.stderr
     assert host.get_status()["pid"] == host.process.handle.pid
 
@@ -111,7 +112,7 @@ def test_status_and_metrics_show_forwarded_frames(fleet):
     with FrameStream(first.open_guest(), second.open_guest()) as stream:
         pass
     assert first.get_status()["counters"]["sent_vxlan"] == stream.sent_count
-    assert "vm=vm-1 vni=7 mac=02:00:00:00:00:01 type=tap" in first.run_command("status").stdout
+    assert "vm=vm-1 vni=7 mac=02:00:00:00:00:01 type=tap" in first.run_subcommand("status").stdout
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     metrics = opener.open("http://127.0.0.1:7481/metrics", timeout=TIMEOUT).read().decode()
     assert f"\noverlayd_sent_vxlan_total {stream.sent_count}\n" in metrics
@@ -125,12 +126,12 @@ def test_key_rotation_loses_nothing_and_invalid_file_changes_nothing(fleet):
     old_key, new_key = key_path.read_text().strip(), os.urandom(32).hex()
     with FrameStream(first.open_guest(), second.open_guest()) as stream:
         key_path.write_text(f"{old_key}\nshort\n")
-        result = first.run_command("reload-keys")
+        result = first.run_subcommand("reload-keys")
         assert result.returncode == 1 and "control.key:2: " in result.stderr
         for keys in [old_key, new_key], [new_key, old_key], [new_key]:
             key_path.write_text("\n".join(keys))
             for host in first, second:
-                assert host.run_command("reload-keys").returncode == 0
+                assert host.run_subcommand("reload-keys").returncode == 0
                 stream.wait_for_progress()
 
     # A fresh process knows only the new key, so its lease shows that the other host has it too.
@@ -145,7 +146,7 @@ def test_sighup_reloads_keys(fleet):
     (fleet.directory / "control.key").write_text(os.urandom(32).hex())
     first.process.handle.send_signal(signal.SIGHUP)
     wait_until(lambda: "loaded 1 control keys" in first.process.read_log())
-    first.open_guest().send_number(second.open_guest(), 0)
+    first.open_guest().send_frame(second.open_guest().mac, 0)
     wait_until(lambda: second.get_status()["counters"]["drop_control_invalid"] > 0)
 
 
@@ -153,7 +154,7 @@ def test_flush_answers_only_after_held_frame_has_left(fleet):
     first, second = fleet.start_pair()
     source, destination = first.open_guest(), second.open_guest()
     second.process.pause()
-    source.send_number(destination, 5)
+    source.send_frame(destination.mac, 5)
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
         connection.connect(str(first.runtime_directory / "admin.sock"))
         connection.send(b"\x02" + admin_pb2.Request(version=1, flush={}).SerializeToString())
@@ -180,7 +181,7 @@ def test_underlay_mtu_comes_from_the_device_unless_set(fleet, settings, device_m
         host = fleet.add_host(settings)
         host.config_path.write_text(host.config_path.read_text().replace("127.0.1.1", "192.0.2.1"))
         if expected_mtu is None:
-            result = host.run_command()
+            result = host.run_subcommand()
             assert result.returncode == 1 and "the MTU of uplink is 1000" in result.stderr
         else:
             host.start_daemon()

@@ -5,8 +5,10 @@ import socket
 import subprocess
 
 import grpc
-from daemon_fleet import ENDPOINTS, VNI, wait_until
-from tap_guest import ETHER_TYPE, FrameStream
+from harness import wait_until
+from harness.guest import ETHER_TYPE
+from scripted_fleet import ENDPOINTS, VNI
+from windowed_stream import FrameStream
 
 
 def test_host_leaves_silent_replica_and_forwards_throughout(fleet):
@@ -146,7 +148,7 @@ def test_ports_follow_tables_and_failed_port_spares_the_others(fleet):
     host.start_daemon()
     vms = fleet.controller.tables.vms
     for index, name in enumerate(["../outside", "web"]):
-        vms.add(name=name, vni=VNI, mac=0x020000000100 + index, host_address=host.address)
+        vms.add(name=name, vni=VNI, mac=0x020000000100 + index, host_address=host.address_value)
     fleet.controller.publish_tables()
     wait_until(lambda: "'../outside'" in fleet.controller.get_status(host.name).error)
     assert (host.runtime_directory / "ports" / "web.sock").is_socket()
@@ -167,15 +169,15 @@ def test_probe_trace_and_telemetry_describe_the_peer(fleet):
     with FrameStream(source, destination):
         wait_until(lambda: session.telemetry.counters.get("sent_geneve"))
         session.send_message(
-            command={"id": 1, "probe": {"peer_addresses": [second.address], "lane_count": 2}})
+            command={"id": 1, "probe": {"peer_addresses": [second.address_value], "lane_count": 2}})
         session.send_message(
             command={"id": 2, "trace": {"source": {"vni": VNI, "mac": first.mac}, "frame": frame}})
         session.send_message(command={"id": 3})
         wait_until(lambda: len(session.results) == 3)
-    assert [peer.address for peer in session.telemetry.peers] == [second.address]
+    assert [peer.address for peer in session.telemetry.peers] == [second.address_value]
     measured_paths = {(path.lane, path.format) for path in session.results[1].peers[0].paths
                       if path.path_mtu == 1600}
     assert measured_paths >= {(lane, index) for lane in (0, 1, 16, 17) for index in (0, 1)}
-    assert session.results[2].trace.peer.address == second.address
+    assert session.results[2].trace.peer.address == second.address_value
     assert session.results[2].trace.is_allowed_by_policy
     assert "does not know" in session.results[3].error

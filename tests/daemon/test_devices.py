@@ -5,8 +5,8 @@ import os
 import socket
 import subprocess
 
-from daemon_fleet import wait_until
-from tap_guest import FrameStream
+from harness import wait_until
+from windowed_stream import FrameStream
 
 
 def run_ip(arguments):
@@ -24,7 +24,7 @@ def test_event_does_not_wait_for_the_control_thread(fleet):
     os.waitpid(pid, 0)
     try:
         with first.subscribe_to_events() as events:
-            source.send_number(destination, 0, frame_size=1400)
+            source.send_frame(destination.mac, 0, frame_size=1400)
             event = json.loads(events.readline())
     finally:
         libc.ptrace(detach, pid, None, None)

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from daemon_fleet import wait_until
+from harness import wait_until
 
 ETHER_TYPE_IPV4 = 0x0800
 SCAVENGER, EXPEDITED, UNLISTED = 8, 46, 24
@@ -110,7 +110,7 @@ def test_other_classes_need_a_restart_which_keeps_the_order(fleet, slow_scavenge
     # The new class gets the scavenger's source ports, and the scavenger the default class.
     first.config_path.write_text(
         first.config_path.read_text().replace(SETTINGS, f"dscp_classes = [{UNLISTED}]"))
-    result = first.run_command("--handover")
+    result = first.run_subcommand("--handover")
     assert (result.returncode, "cannot change dscp_classes" in result.stderr) == (4, True)
 
     flows.send_frames(1)
@@ -137,5 +137,5 @@ def test_other_classes_need_a_restart_which_keeps_the_order(fleet, slow_scavenge
     ("[46, 46]", "DSCP 46 is in the class of DSCP 46"),
     ("[12, 10]", "DSCP 12 is in the class of DSCP 10"), ("[1, 2, 3, 4, 5, 6, 7]", "at most 6")])
 def test_invalid_classes_are_named(fleet, values, message):
-    result = fleet.add_host(f"dscp_classes = {values}").run_command("check")
+    result = fleet.add_host(f"dscp_classes = {values}").run_subcommand("check")
     assert (result.returncode, message in result.stderr) == (2, True), result.stderr

@@ -4,8 +4,8 @@ import os
 import subprocess
 
 import pytest
-from daemon_fleet import wait_until
-from tap_guest import FrameStream
+from harness import wait_until
+from windowed_stream import FrameStream
 
 
 def fill_directory(directory):

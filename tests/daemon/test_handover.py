@@ -1,15 +1,18 @@
 """Binary upgrades under traffic, and new processes that die or hang in them."""
 import json
 import os
+import re
 import signal
 import socket
 import struct
 import subprocess
+import threading
 
 import pytest
 from daemon import admin_pb2
-from daemon_fleet import TIMEOUT, VNI, wait_until
-from tap_guest import FrameStream
+from harness import wait_until
+from scripted_fleet import TIMEOUT, VNI
+from windowed_stream import FrameStream
 
 # The new process's system calls, as (name, occurrence). Before the freeze, it sends one netlink
 # request, and one more for each worker.
@@ -68,7 +71,7 @@ def request_vhost_features(connection):
 
 
 def assert_refused(host, build, reason):
-    result = host.run_command("--handover", build=build)
+    result = host.run_subcommand("--handover", build=build)
     assert result.returncode == 4 and reason in result.stderr
     assert host.get_status()["pid"] == host.process.handle.pid
 
@@ -114,7 +117,8 @@ def test_handover_to_an_unsupported_release_is_refused_by_name(fleet, release, c
     host = fleet.add_host()
     host.start_daemon()
     request = admin_pb2.Request(version=1, prepare={
-        "host_name": host.name, "address": host.address, "build_formats": 3, "worker_count": 1,
+        "host_name": host.name, "address": host.address_value, "build_formats": 3,
+        "worker_count": 1,
         "capabilities": capabilities})
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
         connection.connect(str(host.runtime_directory / "admin.sock"))
@@ -233,21 +237,36 @@ def test_terminated_new_process_does_not_commit(fleet):
     assert host.get_status()["pid"] == host.process.handle.pid
 
 
+def continue_until_commit_wait(process, trace_lines):
+    """strace stops `process` at every poll(). Leaves it stopped in its wait for the commit, which
+    is the first poll() on admin.sock whose timeout is not 0."""
+    is_commit_wait = False
+    for line in trace_lines:
+        is_commit_wait |= bool(re.search(rb"admin\.sock.*\], 1, [1-9]", line))
+        if b"stopped by SIGSTOP" in line:
+            if is_commit_wait:
+                return
+            process.send_signal(signal.SIGCONT)
+
+
 def test_paused_old_process_never_serves_again(fleet):
     first, second = fleet.start_pair()
     outbound, inbound = open_streams(first, second)
     with outbound, inbound:
         outbound.wait_for_progress()
         old_process = first.process
-        # It polls once for each of the two requests, and then for the end of the connection.
         tracer = subprocess.Popen(
-            ["strace", "-o", "/dev/null", "-e", "trace=poll", "-p", str(old_process.handle.pid),
-             "-e", "inject=poll:signal=STOP:when=3"], stderr=subprocess.PIPE)
+            ["strace", "-yy", "-e", "trace=poll", "-p", str(old_process.handle.pid),
+             "-e", "inject=poll:signal=STOP"], stderr=subprocess.PIPE)
         try:
             assert b"attached" in tracer.stderr.readline()
+            thread = threading.Thread(target=continue_until_commit_wait,
+                                      args=(old_process.handle, tracer.stderr), daemon=True)
+            thread.start()
             first.process = first.launch_process("--handover").wait_until_ready()
             outbound.wait_for_progress()
-            assert old_process.handle.poll() is None
+            thread.join(TIMEOUT)
+            assert old_process.handle.poll() is None and not thread.is_alive()
         finally:
             tracer.terminate()
             tracer.wait()
@@ -270,11 +289,11 @@ def test_concurrent_new_processes_take_over_in_turn(fleet):
 def test_guest_and_tables_that_change_during_the_preparation_carry_over(fleet):
     host = fleet.add_host()
     vms = fleet.controller.tables.vms
-    vms.add(name="early", vni=VNI, mac=0x020000000100, host_address=host.address)
+    vms.add(name="early", vni=VNI, mac=0x020000000100, host_address=host.address_value)
     host.start_daemon()
     successor = host.launch_process("--handover", wrapper=inject_fault("freeze", "delay_enter=1s"))
     wait_until(lambda: "requesting the freeze" in successor.read_log())
-    vms.add(name="late", vni=VNI, mac=0x020000000101, host_address=host.address)
+    vms.add(name="late", vni=VNI, mac=0x020000000101, host_address=host.address_value)
     fleet.controller.publish_tables()
     with socket.socket(socket.AF_UNIX) as guest:
         guest.settimeout(TIMEOUT)
@@ -293,7 +312,7 @@ def test_long_queue_of_a_stalled_guest_carries_over_in_order(fleet, worker_count
     subprocess.run(["ip", "link", "set", second.interface, "down"], check=True)
     frame_count = 6000
     for number in range(frame_count):
-        source.send_number(destination, number, frame_size=1000)
+        source.send_frame(destination.mac, number, frame_size=1000)
         if number % 500 == 499:
             wait_until(lambda: second.get_status()["counters"]["held"] > number)
     process = second.launch_process("--handover", wrapper=inject_fault("commit", "signal=KILL"))
@@ -315,7 +334,7 @@ def test_frames_held_for_a_paused_peer_carry_over_in_a_file(fleet):
     second.process.pause()
     frame_count = 1000
     for number in range(frame_count):
-        source.send_number(destination, number, frame_size=1000)
+        source.send_frame(destination.mac, number, frame_size=1000)
     first.hand_over()
     assert "importing 1 large engine state(s) in parallel" in first.process.read_log()
     second.process.handle.send_signal(signal.SIGCONT)
@@ -329,7 +348,7 @@ def test_handover_waits_while_a_worker_holds_too_many_frames(fleet):
     source, destination = first.open_guest(), second.open_guest()
     second.process.pause()
     for number in range(3500):
-        source.send_number(destination, number, frame_size=9000)
+        source.send_frame(destination.mac, number, frame_size=9000)
     wait_until(lambda: first.get_status()["counters"]["held"] >= 3500)
     process = first.launch_process("--handover")
     wait_until(lambda: "retrying: a worker holds over 24 MiB" in process.read_log())
@@ -341,7 +360,7 @@ def test_events_and_subscriber_carry_over(fleet):
     first, second = fleet.start_pair(settings="underlay_mtu = 1300")
     subprocess.run(["ip", "link", "set", first.interface, "mtu", "1500"], check=True)
     source, destination = first.open_guest(), second.open_guest()
-    source.send_number(destination, 0, frame_size=1400)
+    source.send_frame(destination.mac, 0, frame_size=1400)
     wait_until(lambda: first.get_status()["counters"]["too_big"])
     first.hand_over()
     with first.subscribe_to_events() as events:
@@ -350,7 +369,7 @@ def test_events_and_subscriber_carry_over(fleet):
             assert (event["vm"], event["frame_size"], event["ip_mtu"]) == ("vm-1", frame_size, 1250)
             assert event["headers"].startswith((destination.mac + source.mac).hex())
             first.hand_over()
-            source.send_number(destination, 0, frame_size=1401)
+            source.send_frame(destination.mac, 0, frame_size=1401)
 
 
 def test_new_process_saves_what_the_old_one_could_not(fleet):
@@ -382,4 +401,4 @@ def test_detached_handover_returns_the_result(fleet):
     pid = host.get_status()["pid"]
     assert host.process.wait_for_exit() == 0
     os.kill(pid, signal.SIGTERM)
-    wait_until(lambda: host.run_command("status").returncode == 1)
+    wait_until(lambda: host.run_subcommand("status").returncode == 1)

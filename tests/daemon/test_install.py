@@ -3,7 +3,7 @@ import shutil
 import subprocess
 
 import pytest
-from daemon_fleet import BIN_DIRECTORY
+from harness import BIN_DIRECTORY
 
 PROGRAMS = ["overlay-adopt", "overlay-controller", "overlayctl", "overlayd", "overlayd-geneve",
             "overlayd-vxlan"]

@@ -7,7 +7,7 @@ import time
 import urllib.request
 
 import pytest
-from daemon_fleet import TIMEOUT
+from scripted_fleet import TIMEOUT
 
 ADDRESS = "127.0.0.1", 9100
 

@@ -7,9 +7,10 @@ import subprocess
 import sys
 
 import pytest
-from daemon_fleet import TIMEOUT, VNI, wait_until
+from harness import wait_until
 from schema import tables_pb2
-from tap_guest import FrameStream
+from scripted_fleet import TIMEOUT, VNI
+from windowed_stream import FrameStream
 
 # VHOST_USER_GET_FEATURES. A guest prints whether each connection that it is told to make is served.
 GUEST_PROGRAM = """

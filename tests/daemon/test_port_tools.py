@@ -4,9 +4,10 @@ import subprocess
 import time
 import urllib.request
 
-from daemon_fleet import BIN_DIRECTORY, TIMEOUT, wait_until
+from harness import BIN_DIRECTORY, wait_until
+from scripted_fleet import TIMEOUT
 
-BROADCAST = type("Group", (), {"mac": b"\xff" * 6})
+BROADCAST_MAC = b"\xff" * 6
 
 
 def get_port(host):
@@ -40,9 +41,9 @@ def test_limits_drop_the_excess_and_the_counters_survive_a_handover(fleet):
     source, destination = first.open_guest(), second.open_guest()
     start_time = time.monotonic()
     for number in range(100):
-        source.send_number(BROADCAST, number)
+        source.send_frame(BROADCAST_MAC, number)
     for number in range(500):
-        source.send_number(destination, number, 1000)
+        source.send_frame(destination.mac, number, 1000)
     wait_until(lambda: get_port(first)["sent_frames"] >= 600)
     elapsed = time.monotonic() - start_time
 
@@ -63,12 +64,12 @@ def test_capture_has_both_directions_and_stops_at_its_count(fleet):
     first, second = fleet.start_pair(settings="workers = 2")
     source, destination = first.open_guest(), second.open_guest()
     capture = start_capture(first, "vm-1", "--count=2", "--snapshot-length=100")
-    refused = first.run_command("capture", "vm-1")
+    refused = first.run_subcommand("capture", "vm-1")
     assert refused.returncode != 0 and "another client captures vm 'vm-1'" in refused.stderr
-    source.send_number(destination, 1, 1000)
+    source.send_frame(destination.mac, 1, 1000)
     assert destination.receive_number(TIMEOUT) == 1
     for number in (2, 3):
-        destination.send_number(source, number)
+        destination.send_frame(source.mac, number)
     output, errors = capture.communicate(timeout=TIMEOUT)
     assert (capture.returncode, errors[:17]) == (0, b"2 frames captured")
     records = list(parse_records(output))
@@ -78,4 +79,4 @@ def test_capture_has_both_directions_and_stops_at_its_count(fleet):
 
     capture = start_capture(first, "vm-1", "--seconds=0.1")
     assert capture.communicate(timeout=TIMEOUT)[0] == b"" and capture.returncode == 0
-    assert "vm 'vm-2' has no port on this host" in first.run_command("capture", "vm-2").stderr
+    assert "vm 'vm-2' has no port on this host" in first.run_subcommand("capture", "vm-2").stderr

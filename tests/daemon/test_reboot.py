@@ -4,16 +4,17 @@ import subprocess
 import time
 
 import pytest
-from daemon_fleet import ENDPOINTS, VNI, open_hung_replicas, wait_until
+from harness import wait_until
 from schema.tables_pb2 import MOVE_PROGRESS_RETIRED
-from tap_guest import FrameStream
+from scripted_fleet import ENDPOINTS, VNI, open_hung_replicas
+from windowed_stream import FrameStream
 
 
 def publish_change(fleet, changed_hosts):
     """Publishes the tables as a change that `changed_hosts` must not miss."""
     tables = fleet.controller.tables
     for witness in tables.witness_list.witnesses:
-        if witness.address in [host.address for host in changed_hosts]:
+        if witness.address in [host.address_value for host in changed_hosts]:
             witness.required_revision = tables.revision + 1
     fleet.controller.publish_tables()
     wait_until(lambda: all(fleet.controller.get_status(host.name).saved_revision == tables.revision
@@ -23,7 +24,7 @@ def publish_change(fleet, changed_hosts):
 def start_witnesses(fleet, host_count, settings=""):
     for _ in range(host_count):
         host = fleet.add_host(settings)
-        fleet.controller.tables.witness_list.witnesses.add(address=host.address,
+        fleet.controller.tables.witness_list.witnesses.add(address=host.address_value,
                                                            required_revision=1)
     fleet.controller.assign_stage("switched")
     for host in fleet.hosts:
@@ -187,7 +188,7 @@ def test_peer_that_is_no_witness_exchanges_no_frame_with_outdated_tables(
     first, third = reboot_beside_current_peer(fleet, change_tables, worker_count)
     source, destination = (host.open_guest() for host in
                            ((first, third) if is_outbound else (third, first)))
-    source.send_number(destination, 0)
+    source.send_frame(destination.mac, 0)
     # The host's port goes down when it stops forwarding.
     with contextlib.suppress(OSError):
         assert destination.receive_number(1) is None
@@ -260,8 +261,8 @@ def test_retirement_that_no_controller_has_recorded_survives_a_reboot(fleet):
     old_host.cut_power()
     controller = fleet.controller
     vm = controller.tables.vms[0]
-    vm.host_address, vm.previous_host_address = new_host.address, old_host.address
-    vm.former_host_addresses.append(old_host.address)
+    vm.host_address, vm.previous_host_address = new_host.address_value, old_host.address_value
+    vm.former_host_addresses.append(old_host.address_value)
     vm.version = controller.tables.revision + 1
     controller.publish_tables()
     wait_until(lambda: controller.get_status(new_host.name).saved_revision == vm.version)
@@ -279,7 +280,7 @@ def test_retirement_that_no_controller_has_recorded_survives_a_reboot(fleet):
 def test_rebooted_host_with_an_unmanaged_peer_needs_a_controller(fleet, is_restored):
     first, _ = start_witnesses(fleet, 2)
     tables = fleet.controller.tables
-    peer = tables.hosts.add(name="kernel", address=first.address + 100, unmanaged=True)
+    peer = tables.hosts.add(name="kernel", address=first.address_value + 100, unmanaged=True)
     tables.vms.add(name="kernel-vm", vni=VNI, mac=0x0200000000FF, host_address=peer.address)
     publish_change(fleet, [first])
     fleet.controller.stop_replicas()

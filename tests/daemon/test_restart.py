@@ -5,8 +5,9 @@ import socket
 import time
 
 import pytest
-from daemon_fleet import ENDPOINTS, VNI, wait_until
-from tap_guest import FrameStream
+from harness import wait_until
+from scripted_fleet import ENDPOINTS, VNI
+from windowed_stream import FrameStream
 
 # lease_duration + max_packet_lifetime
 GATE_SECONDS = 5
@@ -48,12 +49,12 @@ def test_host_without_valid_disk_is_not_live_until_it_rejoins(fleet, damage):
     process = first.launch_process()
     wait_until(lambda: "controller 127" in process.read_log())
     assert process.receive_notification(1) is None
-    assert not first.get_status()["is_live"] and not is_port_bound(first.address, 4789)
+    assert not first.get_status()["is_live"] and not is_port_bound(first.address_value, 4789)
 
     fleet.controller.start_replica(ENDPOINTS[1])
     process.wait_until_ready()
     assert not fleet.controller.sessions[first.name].hello.HasField("saved_assignment")
-    assert is_port_bound(first.address, 4789)
+    assert is_port_bound(first.address_value, 4789)
 
 
 def test_rolled_back_disk_does_not_bring_back_old_tables(fleet):
@@ -75,7 +76,8 @@ def test_ports_keep_their_workers_across_a_crash(fleet):
     host = fleet.add_host("workers = 3")
     host.start_daemon()
     for index in range(3):
-        fleet.controller.tables.vms.add(name=f"later-{index}", vni=VNI, host_address=host.address,
+        fleet.controller.tables.vms.add(name=f"later-{index}", vni=VNI,
+                                        host_address=host.address_value,
                                         mac=0x020000000100 - index)
         fleet.controller.publish_tables()
     wait_until(lambda: fleet.controller.get_status(host.name).saved_revision == 4)
@@ -105,7 +107,7 @@ def test_vxlan_build_waits_at_gate_only_while_a_holder_is_silent(fleet):
     second.process.handle.send_signal(signal.SIGCONT)
     process.wait_until_ready()
     assert "no peer holds a lease for geneve any more" in process.read_log()
-    assert is_port_bound(first.address, 4789) and not is_port_bound(first.address, 6081)
+    assert is_port_bound(first.address_value, 4789) and not is_port_bound(first.address_value, 6081)
     with FrameStream(second.open_guest(), first.open_guest()):
         pass
 
@@ -124,8 +126,8 @@ def test_vxlan_build_waits_out_a_dead_holder(fleet):
 
 def test_unmanaged_host_gate_asks_the_holders(fleet):
     first, _ = crash_lease_grantor(fleet)
-    assert "no peer holds a lease for geneve any more" in first.run_command("gate").stderr
-    assert "waiting up to 0 ms" in first.run_command("gate").stderr
+    assert "no peer holds a lease for geneve any more" in first.run_subcommand("gate").stderr
+    assert "waiting up to 0 ms" in first.run_subcommand("gate").stderr
 
 
 def test_unmanaged_host_gate_without_configuration_waits_once(fleet):
@@ -136,9 +138,9 @@ def test_unmanaged_host_gate_without_configuration_waits_once(fleet):
     host.config_path.unlink()
     arguments = ["gate", "--runtime-directory", host.runtime_directory]
     start_time = time.monotonic()
-    assert host.run_command(*arguments).returncode == 0
+    assert host.run_subcommand(*arguments).returncode == 0
     assert time.monotonic() - start_time >= GATE_SECONDS
-    assert "waiting up to 0 ms" in host.run_command(*arguments).stderr
+    assert "waiting up to 0 ms" in host.run_subcommand(*arguments).stderr
 
 
 def test_saved_finalize_decides_which_build_runs_without_controller(fleet):
@@ -152,7 +154,7 @@ def test_saved_finalize_decides_which_build_runs_without_controller(fleet):
     fleet.controller.stop_replicas()
     host.process.kill()
 
-    result = host.run_command(build="overlayd-vxlan")
+    result = host.run_subcommand(build="overlayd-vxlan")
     assert result.returncode == 3 and "finalized" in result.stderr
     host.start_daemon("overlayd-geneve")
     host.process.kill()

@@ -18,13 +18,13 @@ def host(fleet):
 
 @pytest.mark.parametrize("arguments, expected_status", [([], 2), (["--handover"], 4)])
 def test_root_is_refused_before_it_creates_a_file(host, arguments, expected_status):
-    result = host.run_command(*arguments)
+    result = host.run_subcommand(*arguments)
     assert result.returncode == expected_status
     assert f"user ID {SERVICE_USER_ID}" in result.stderr
     assert not os.listdir(host.runtime_directory)
 
 
 def test_gate_leaves_files_that_the_service_can_open(host):
-    assert host.run_command("gate").returncode == 0
+    assert host.run_subcommand("gate").returncode == 0
     assert {path.name: path.stat().st_uid for path in host.runtime_directory.iterdir()} == {
         name: SERVICE_USER_ID for name in ("lock", "ports", "record")}

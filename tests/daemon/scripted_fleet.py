@@ -6,25 +6,17 @@ import shutil
 import signal
 import socket
 import subprocess
-import time
-from pathlib import Path
 
+import harness
+from harness import wait_until
 from schema import tables_pb2
 from scripted_controller import ScriptedController
-from tap_guest import Guest
 
-BIN_DIRECTORY = Path(os.environ["OVERLAY_BIN_DIRECTORY"])
 ENDPOINTS = ["127.0.0.1:7400", "127.0.0.1:7401"]
 VNI = 7
 TIMEOUT = 30
 
-
-def wait_until(condition):
-    deadline = time.monotonic() + TIMEOUT
-    while not (result := condition()):
-        assert time.monotonic() < deadline, f"condition not met within {TIMEOUT} s"
-        time.sleep(0.01)
-    return result
+harness.set_wait_defaults(TIMEOUT, interval_s=0.01)
 
 
 @contextlib.contextmanager
@@ -42,16 +34,14 @@ class Process:
 
     def __init__(self, command, path_prefix, stdin=None):
         self.log_path = path_prefix.with_suffix(".log")
-        self.notify_socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-        self.notify_socket.bind(str(path_prefix))
-        with self.log_path.open("w") as log:
-            self.handle = subprocess.Popen(command, stdin=stdin, stderr=log, start_new_session=True,
-                                           env={**os.environ, "NOTIFY_SOCKET": str(path_prefix)})
+        self._notify_socket = harness.NotifySocket(path_prefix.parent)
+        self.notify_socket = self._notify_socket.socket
+        self.handle = harness.namespace.start_process(
+            command, self.log_path, stdin=stdin, stdout=None, start_new_session=True,
+            env=self._notify_socket.environment)
 
     def receive_notification(self, timeout=TIMEOUT):
-        self.notify_socket.settimeout(timeout)
-        with contextlib.suppress(TimeoutError):
-            return self.notify_socket.recv(4096).decode()
+        return self._notify_socket.receive_notification(timeout)
 
     def wait_until_ready(self):
         assert self.receive_notification() == "READY=1", self.read_log()
@@ -74,34 +64,23 @@ class Process:
             self.handle.wait()
 
 
-class Host:
-    def __init__(self, fleet, number, settings):
-        self.fleet = fleet
-        self.name = f"host-{number}"
-        self.address = 0x7F000100 + number
-        self.interface = f"guest{number}"
-        self.mac = 0x020000000000 + number
-        self.directory = fleet.directory / self.name
-        self.directory.mkdir()
-        self.config_path = self.directory / "overlayd.toml"
-        self.state_path = self.directory / "state" / "state"
-        self.runtime_directory = self.directory / "run"
-        self.process = None
-        self.config_path.write_text(f"""name = "{self.name}"
-address = "127.0.1.{number}"
-state_directory = "state"
-runtime_directory = "run"
-control_key_file = "../control.key"
-{settings}
-[controller]
-endpoints = {json.dumps(ENDPOINTS)}
-ca_file = "../certificate.pem"
-certificate_file = "../certificate.pem"
-key_file = "../key.pem"
-""")
+class ScriptedHost(harness.DaemonHost):
+    """`process` is a Process, and `address_value` the address as the tables have it."""
 
-    def launch_process(self, *arguments, build="overlayd", wrapper=(), stdin=None):
-        command = [*wrapper, BIN_DIRECTORY / build, "--config", self.config_path, *arguments]
+    requires_status = True
+
+    def __init__(self, fleet, index, settings):
+        super().__init__(fleet, index, f"host-{index}")
+        self.credentials = fleet.directory
+        self.write_config(settings)
+        self.address_value = 0x7F000100 + index
+        self.interface = f"guest{index}"
+        self.mac = 0x020000000000 + index
+        self.state_path = self.state_directory / "state"
+        self.process = None
+
+    def launch_process(self, *arguments, stdin=None, **options):
+        command = self.make_daemon_command(*arguments, **options)
         process = Process(command, self.directory / f"process-{len(self.fleet.processes)}", stdin)
         self.fleet.processes.append(process)
         return process
@@ -119,20 +98,14 @@ key_file = "../key.pem"
         assert self.process.wait_for_exit() == 0
         self.process = successor
 
-    def run_command(self, *arguments, build="overlayd"):
-        return subprocess.run([BIN_DIRECTORY / build, "--config", self.config_path, *arguments],
-                              capture_output=True, text=True, timeout=TIMEOUT)
+    def run_subcommand(self, *arguments, build="overlayd"):
+        return self.run_command(*self.make_daemon_command(*arguments, build=build), check=False)
 
     def read_json(self, command):
-        result = self.run_command(command, "--json")
-        assert result.returncode == 0, result.stderr
-        return json.loads(result.stdout)
-
-    def get_status(self):
-        return self.read_json("status")
+        return json.loads(self.run_overlayd(command, "--json").stdout)
 
     def open_guest(self):
-        return Guest(self.interface, self.mac)
+        return harness.PortGuest(self.interface, self.mac.to_bytes(6, "big"))
 
     def subscribe_to_events(self):
         connection = socket.socket(socket.AF_UNIX)
@@ -141,18 +114,23 @@ key_file = "../key.pem"
         return connection.makefile()
 
 
-class Fleet:
+class ScriptedFleet(harness.BaseFleet):
     """Each host has one VM on one shared network."""
 
+    host_type = ScriptedHost
+    command_timeout_s = TIMEOUT
+
     def __init__(self, directory):
+        super().__init__(directory)
+        self.underlay = harness.LoopbackUnderlay(self)
+        self.set_endpoints(ENDPOINTS)
         self.default_underlay_mtu = None
-        self.directory = directory
-        self.hosts = []
         self.processes = []
         subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
                         "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=overlay-controller",
                         "-keyout", "key.pem", "-out", "certificate.pem"],
                        cwd=directory, check=True, capture_output=True)
+        shutil.copy(directory / "certificate.pem", directory / "ca.pem")
         (directory / "control.key").write_text(os.urandom(32).hex() + "\n")
         self.controller = ScriptedController((directory / "certificate.pem").read_bytes(),
                                              (directory / "key.pem").read_bytes())
@@ -162,11 +140,10 @@ class Fleet:
     def add_host(self, settings=""):
         if self.default_underlay_mtu and "underlay_mtu" not in settings:
             settings += f"\nunderlay_mtu = {self.default_underlay_mtu}"
-        host = Host(self, len(self.hosts) + 1, settings)
-        self.hosts.append(host)
-        self.controller.tables.hosts.add(name=host.name, address=host.address)
+        host = super().add_host(len(self.hosts) + 1, settings=settings)
+        self.controller.tables.hosts.add(name=host.name, address=host.address_value)
         self.controller.tables.vms.add(
-            name=f"vm-{len(self.hosts)}", vni=VNI, mac=host.mac, host_address=host.address,
+            name=f"vm-{len(self.hosts)}", vni=VNI, mac=host.mac, host_address=host.address_value,
             port_type=tables_pb2.PORT_TYPE_TAP, interface=host.interface)
         return host
 

@@ -1,31 +1,6 @@
-"""Guests on TAP ports, and a numbered stream of frames between two of them."""
-import socket
-import struct
+"""A numbered stream of frames between two PortGuests."""
 import threading
 import time
-
-ETHER_TYPE = 0x88B6
-SO_RCVBUFFORCE = 33
-
-
-class Guest:
-    def __init__(self, interface, mac):
-        self.mac = mac.to_bytes(6, "big")
-        self.socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0)
-        self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
-        self.socket.bind((interface, ETHER_TYPE))
-
-    def send_number(self, destination, number, frame_size=64):
-        header = destination.mac + self.mac + struct.pack("!HI", ETHER_TYPE, number)
-        self.socket.send(header.ljust(frame_size, b"\0"))
-
-    def receive_number(self, timeout):
-        """Returns None if no frame arrives within `timeout` seconds."""
-        self.socket.settimeout(timeout)
-        try:
-            return struct.unpack_from("!I", self.socket.recv(2048), 14)[0]
-        except TimeoutError:
-            return None
 
 
 class FrameStream:
@@ -48,7 +23,7 @@ class FrameStream:
         while self.is_sending and time.monotonic() < deadline:
             if self.sent_count - len(self.received) < self.WINDOW:
                 frame_size = self.frame_sizes[self.sent_count % len(self.frame_sizes)]
-                self.source.send_number(self.destination, self.sent_count, frame_size)
+                self.source.send_frame(self.destination.mac, self.sent_count, frame_size)
                 self.sent_count += 1
             self.receive_frames(0.0005)
 
