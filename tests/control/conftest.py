@@ -12,7 +12,7 @@ def pytest_configure(config):
 @pytest.fixture
 def make_cluster():
     """Returns a function that starts one Cluster, which is stopped and checked after the test."""
-    from control_cluster import Cluster
+    from mock_cluster import Cluster
     with tempfile.TemporaryDirectory(prefix="overlay-control-") as directory:
         cluster = Cluster(Path(directory))
         try:

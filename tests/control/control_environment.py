@@ -10,6 +10,8 @@ CLONE_NEWNET = 0x40000000
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = Path(os.environ.get("OVERLAY_BIN_DIRECTORY", PROJECT_DIRECTORY / "build/bin"))
 
+sys.path.append(str(PROJECT_DIRECTORY / "tests"))
+
 
 def prepare_environment():
     """Returns the temporary directory of the modules."""

@@ -44,7 +44,7 @@ def measure_changes(cluster, host_count=1000, rate=500, duration_s=5):
 
 def main():
     with prepare_environment(), tempfile.TemporaryDirectory(prefix="overlay-control-") as directory:
-        from control_cluster import Cluster
+        from mock_cluster import Cluster
         cluster = Cluster(Path(directory))
         try:
             measure_changes(cluster.start(member_count=3, controller_count=3),

@@ -57,7 +57,7 @@ def measure_new_vms(cluster, network, first_number):
 
 
 def measure_fleet(cluster, host_count):
-    from control_cluster import wait_until
+    from harness import wait_until
     from large_fleet import MockFleet, make_large_inventory
 
     def restart_controllers():
@@ -110,7 +110,7 @@ def measure_fleet(cluster, host_count):
 
 def main():
     with prepare_environment(), tempfile.TemporaryDirectory(prefix="overlay-control-") as directory:
-        from control_cluster import Cluster
+        from mock_cluster import Cluster
         cluster = Cluster(Path(directory))
         try:
             measure_fleet(cluster.start(member_count=3, controller_count=3),

@@ -215,7 +215,7 @@ def main():
     parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES)
     options = parser.parse_args()
     with prepare_environment(), tempfile.TemporaryDirectory(prefix="overlay-control-") as directory:
-        from control_cluster import Cluster
+        from mock_cluster import Cluster
         cluster = Cluster(Path(directory))
         replica_count = 1 if options.one_replica else FLEET_PROCESS_COUNT
         try:

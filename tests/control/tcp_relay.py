@@ -3,7 +3,7 @@ import contextlib
 import socket
 import threading
 
-from control_cluster import allocate_endpoint
+from mock_cluster import allocate_endpoint
 
 
 def split_endpoint(endpoint):

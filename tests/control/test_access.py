@@ -8,8 +8,9 @@ import urllib.request
 
 import grpc
 import pytest
-from control_cluster import allocate_endpoint, wait_until
 from control_environment import BIN_DIRECTORY
+from harness import wait_until
+from mock_cluster import allocate_endpoint
 from mock_host import open_channel, start_join
 from schema import host_api_pb2
 

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from control_cluster import wait_until
+from harness import wait_until
 from large_fleet import make_large_inventory
 
 

@@ -1,6 +1,6 @@
 """No host gives up a format while one of its pairs needs it, idle or not."""
 import pytest
-from control_cluster import wait_until
+from harness import wait_until
 from mock_host import GENEVE, VXLAN
 from schema import host_api_pb2
 

@@ -1,5 +1,6 @@
 """What a reconnect, a stage change and a path check send, which must follow the activity."""
-from control_cluster import make_fleet_inventory, wait_until
+from harness import wait_until
+from mock_cluster import make_fleet_inventory
 from mock_host import VXLAN, open_channel
 from schema import inventory_pb2, operator_api_pb2
 

@@ -4,7 +4,7 @@ import re
 import shutil
 
 import pytest
-from control_cluster import wait_until
+from harness import wait_until
 from large_fleet import MockFleet, make_large_inventory
 from schema import operator_api_pb2 as api
 from selenium import webdriver
@@ -162,7 +162,8 @@ def test_empty_lists_say_what_is_unknown(cluster, browser):
 
     for member in cluster.members:
         member.kill()
-    wait_until(lambda: get_text(browser, "events") == "Unknown while etcd is unavailable", 60)
+    wait_until(lambda: get_text(browser, "events") == "Unknown while etcd is unavailable",
+               timeout_s=60)
 
 
 def test_changed_token_is_reported_as_a_refusal(cluster, browser):
@@ -234,7 +235,8 @@ def test_thousand_hosts_are_grouped_and_fit_a_laptop_and_a_phone(make_cluster, b
         cluster.run_ctl("rollout", "start", "--skip-preflight", "--accept-mtu-reduction",
                         "--canary", 400, "--percent", "70,100", "--bake", "1h")
         open_dashboard(browser, cluster)
-        wait_until(lambda: "VXLAN 599,400\nGeneve 383,600" in get_text(browser, "formats"), 120)
+        wait_until(lambda: "VXLAN 599,400\nGeneve 383,600" in get_text(browser, "formats"),
+                   timeout_s=120)
         assert "A cell is up to 10 × 10 hosts" in get_text(browser, "matrix-range")
         assert "toward rack r17" in get_text(browser, "warnings")
         assert [get_cell_color(browser, *cell, 1000)

@@ -2,8 +2,8 @@
 import re
 import subprocess
 
-from control_cluster import wait_until
 from control_environment import PROJECT_DIRECTORY
+from harness import wait_until
 from mock_host import VXLAN
 from schema import host_api_pb2
 

@@ -2,8 +2,8 @@
 import socket
 import subprocess
 
-from control_cluster import TIMEOUT_S, allocate_endpoint
 from control_environment import BIN_DIRECTORY
+from mock_cluster import TIMEOUT_S, allocate_endpoint
 
 PREFACE_SIZE = 24
 FRAME_HEADER_SIZE = 9

@@ -1,6 +1,6 @@
 """Unmanaged hosts in preflight, and exempt ones, which keep the old format for good."""
 import grpc
-from control_cluster import wait_until
+from harness import wait_until
 from mock_host import GENEVE, parse_address
 
 

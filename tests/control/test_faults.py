@@ -7,7 +7,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from control_cluster import remove_export_marker, wait_until
+from harness import wait_until
+from mock_cluster import remove_export_marker
 from mock_host import STAGES, open_channel
 from schema import operator_api_pb2
 from tcp_relay import TcpRelay

@@ -3,7 +3,7 @@ import copy
 import time
 
 import pytest
-from control_cluster import wait_until
+from harness import wait_until
 
 ADD_VM = ["vm", "add", "new", "--network", "pair", "--host", "h3", "--mac", "0200.0000.00aa"]
 FIFTEEN_TAGS = list(range(15))

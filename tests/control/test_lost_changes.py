@@ -4,7 +4,7 @@ import signal
 import time
 
 import pytest
-from control_cluster import wait_until
+from harness import wait_until
 from test_recovery import REJOIN_TIMEOUT_S
 from test_restore import start_controllers, start_hosts, stop_hosts_and_controllers
 from test_snapshot import restart_on_snapshot, restart_on_snapshot_with_assigned_step
@@ -120,4 +120,4 @@ def test_other_hosts_hold_a_revision_that_its_host_missed(make_cluster, is_absen
         wait_until(lambda: affected_host.revision == revision)
         assert cluster.hosts["h8"].revision < revision
         affected_host.stop()
-    wait_until(lambda: cluster.hosts["h8"].revision == revision, 10)
+    wait_until(lambda: cluster.hosts["h8"].revision == revision, timeout_s=10)

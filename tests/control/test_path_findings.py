@@ -1,6 +1,6 @@
 """Status, metrics, trace, preflight and the health gates name where traffic fails."""
 import pytest
-from control_cluster import wait_until
+from harness import wait_until
 from mock_host import GENEVE, VXLAN
 from schema import host_api_pb2
 

@@ -4,7 +4,7 @@ import json
 import time
 
 import pytest
-from control_cluster import wait_until
+from harness import wait_until
 from test_restore import save_export, start_controllers, start_hosts, stop_hosts_and_controllers
 
 

@@ -4,7 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
-from control_cluster import allocate_endpoint, wait_until
+from harness import wait_until
+from mock_cluster import allocate_endpoint
 from mock_host import open_channel
 from schema import operator_api_pb2 as api
 

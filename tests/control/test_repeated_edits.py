@@ -1,5 +1,6 @@
 """An edit can be repeated, and an outdated export cannot undo one."""
-from control_cluster import remove_export_marker, wait_until
+from harness import wait_until
+from mock_cluster import remove_export_marker
 from test_recovery import restore_until_stale
 
 NEW_VM = ["vm", "add", "new", "--network", "pair", "--host", "h3", "--mac", "060000000001"]

@@ -4,7 +4,8 @@ import time
 
 import grpc
 import pytest
-from control_cluster import remove_export_marker, wait_until
+from harness import wait_until
+from mock_cluster import remove_export_marker
 from mock_host import GENEVE
 from tcp_relay import TcpRelay
 

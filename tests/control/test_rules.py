@@ -1,7 +1,7 @@
 """Operators edit, count and trace rules, and learn which hosts cannot enforce them."""
 import grpc
 import pytest
-from control_cluster import wait_until
+from harness import wait_until
 from mock_host import open_channel
 from schema import host_api_pb2
 from schema import operator_api_pb2 as api

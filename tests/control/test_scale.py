@@ -3,7 +3,7 @@ import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from control_cluster import wait_until
+from harness import wait_until
 from large_fleet import MockFleet, count_table_entries, make_large_inventory
 from mock_host import open_channel
 from schema import operator_api_pb2

@@ -7,7 +7,8 @@ import subprocess
 import time
 
 import pytest
-from control_cluster import TIMEOUT_S, wait_until
+from harness import wait_until
+from mock_cluster import TIMEOUT_S
 from test_recovery import REJOIN_TIMEOUT_S
 from test_restore import start_controllers, start_hosts, stop_hosts_and_controllers
 
@@ -172,7 +173,8 @@ def test_hosts_reveal_a_lost_change_to_none_of_their_tables(cluster, command):
     cluster.run_ctl("network", "add", "empty", "--vni", 3)
     cluster.save_backup()
     revision = int(cluster.read_json(*command)["revision"])
-    wait_until(lambda: all(host.revision == revision for host in cluster.hosts.values()), 10)
+    wait_until(lambda: all(host.revision == revision for host in cluster.hosts.values()),
+               timeout_s=10)
     restart_on_snapshot(cluster, "h1")
     assert cluster.get_status()["is_inventory_stale"]
 
@@ -217,4 +219,4 @@ def test_new_network_needs_every_host_of_a_snapshot(cluster):
 def test_completion_of_a_rollout_repeats_the_assignments(cluster):
     cluster.run_ctl("rollout", "start", "--canary", 4, "--bake", "1s", "--skip-preflight")
     wait_until(lambda: cluster.get_status()["rollout"]["state"] == "completed")
-    wait_until(lambda: cluster.hosts["h4"].assignments[-2:] == ["switched"] * 2, 10)
+    wait_until(lambda: cluster.hosts["h4"].assignments[-2:] == ["switched"] * 2, timeout_s=10)

@@ -3,7 +3,7 @@ import json
 import subprocess
 
 import grpc
-from control_cluster import wait_until
+from harness import wait_until
 from mock_host import GENEVE, STAGES, VXLAN
 
 

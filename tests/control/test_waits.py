@@ -6,7 +6,8 @@ from types import SimpleNamespace
 
 import grpc
 import pytest
-from control_cluster import allocate_endpoint, wait_until
+from harness import wait_until
+from mock_cluster import allocate_endpoint
 from schema import operator_api_pb2 as api
 
 WAIT = ["--wait", "--timeout", 1.5]

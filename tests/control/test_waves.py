@@ -2,7 +2,7 @@
 import time
 
 import pytest
-from control_cluster import wait_until
+from harness import wait_until
 from mock_host import VXLAN, open_channel
 from schema import operator_api_pb2 as api
 

@@ -7,9 +7,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from control_cluster import Cluster, wait_until
 from control_environment import BIN_DIRECTORY
-from tap_guest import FrameStream, Guest
+from harness import PortGuest, make_mac, wait_until
+from mock_cluster import Cluster
+from windowed_stream import FrameStream
 
 NEXT_BIN_DIRECTORY = Path(os.environ["OVERLAY_NEXT_BIN_DIRECTORY"])
 NUMBERS = [1, 2, 3]
@@ -91,7 +92,7 @@ def fleet(tmp_path_factory):
 
 def open_stream(index):
     # Large frames need each new path measured, and their receipts across the generations.
-    return FrameStream(*[Guest(f"v{index}-{number}", 0x020000000000 + number)
+    return FrameStream(*[PortGuest(f"v{index}-{number}", make_mac(number))
                          for number in PAIRS[index]], frame_sizes=(64, 1514, 576, 1300))
 
 

@@ -1,40 +1,24 @@
-"""Real etcd members and controllers on loopback, driven through overlayctl."""
+"""Mock hosts on the harness's etcd members and controllers, driven through overlayctl."""
 import itertools
 import json
-import os
 import re
 import signal
 import subprocess
 import threading
-import time
 import urllib.request
 
-from control_environment import BIN_DIRECTORY
+import harness
+from harness import BIN_DIRECTORY, format_inventory, wait_until
 from mock_host import MockHost
 
 TIMEOUT_S = 60
 PORTS = itertools.count(10000)
 
-
-def wait_until(condition, timeout_s=TIMEOUT_S):
-    """Returns the first true value of `condition()`."""
-    deadline = time.monotonic() + timeout_s
-    while not (value := condition()):
-        assert time.monotonic() < deadline, f"the condition is false after {timeout_s} s"
-        time.sleep(0.01)
-    return value
+harness.set_wait_defaults(TIMEOUT_S, interval_s=0.01)
 
 
 def allocate_endpoint():
     return f"127.0.0.1:{next(PORTS)}"
-
-
-def format_inventory(hosts=(), networks=(), vms=()):
-    """Each entry is a dictionary of the keys of docs/inventory.md."""
-    return "".join(
-        f"[[{kind}]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in entry.items())
-        for kind, entries in [("host", hosts), ("network", networks), ("vm", vms)]
-        for entry in entries)
 
 
 def remove_export_marker(text):
@@ -55,33 +39,12 @@ def make_fleet_inventory(host_count):
     }
 
 
-class Service:
-    """A process that can be killed, paused and started again."""
-
-    def __init__(self, command, endpoint, log_path):
-        self.command = command
-        self.endpoint = endpoint
-        self.log_path = log_path
-        self.process = None
-
-    def start(self):
-        with self.log_path.open("a") as log:
-            self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
-
-    def send_signal(self, number):
-        self.process.send_signal(number)
-
-    def kill(self):
-        if self.process:
-            self.process.kill()
-            self.process.wait()
-            self.process = None
-
-
 class Cluster:
     def __init__(self, directory):
         self.directory = directory
-        self.credentials = directory / "credentials"
+        self._fleet = harness.BaseFleet(directory)
+        self._fleet.underlay = harness.LoopbackUnderlay(self._fleet)
+        self.credentials = self._fleet.credentials
         self.members = []
         self.controllers = []
         self.hosts = {}
@@ -92,40 +55,24 @@ class Cluster:
         self.exit_statuses = []
 
     def start(self, member_count=1, controller_count=2):
-        self.run_ctl("credentials", self.credentials)
-        peer_urls = [f"http://{allocate_endpoint()}" for _ in range(member_count)]
-        self.initial_cluster = ",".join(f"m{index}={url}" for index, url in enumerate(peer_urls))
-        for index, peer_url in enumerate(peer_urls):
-            endpoint = allocate_endpoint()
-            member = Service(
-                ["etcd", "--listen-client-urls", f"http://{endpoint}", "--advertise-client-urls",
-                 f"http://{endpoint}", "--listen-peer-urls", peer_url],
-                endpoint, self.directory / f"etcd-{index}.txt")
-            member.data_directory = self.directory / f"etcd-{index}"
-            member.identity = [
-                "--name", f"m{index}", "--initial-advertise-peer-urls", peer_url,
-                "--initial-cluster", self.initial_cluster, "--data-dir", member.data_directory]
-            member.command += member.identity
-            if member_count == 1:
-                member.command += ["--heartbeat-interval", "10", "--election-timeout", "100"]
-            member.start()
-            self.members.append(member)
+        self._fleet.create_credentials()
+        peer_endpoints = {f"etcd-{index}": allocate_endpoint() for index in range(member_count)}
+        options = ["--heartbeat-interval", "10", "--election-timeout", "100"] * (member_count == 1)
+        for name in peer_endpoints:
+            self.members.append(harness.EtcdMember(
+                self._fleet.underlay, name, allocate_endpoint(), peer_endpoints, options).start())
+        self._fleet.etcd_endpoints = [self.members[0].endpoint]
         for _ in range(controller_count):
             self.add_controller()
         return self
 
     def add_controller(self, etcd_endpoints=None, options=()):
-        endpoint = allocate_endpoint()
-        http_endpoint = allocate_endpoint()
         members = [member.endpoint for member in self.members]
         first = len(self.controllers) % len(members)
-        controller = Service(
-            [BIN_DIRECTORY / "overlay-controller", "--listen", endpoint, "--http-listen",
-             http_endpoint, "--credentials", self.credentials / "controller", "--etcd",
-             ",".join(etcd_endpoints or members[first:] + members[:first]), *options],
-            endpoint, self.directory / f"controller-{len(self.controllers)}.log")
-        controller.http_endpoint = http_endpoint
-        controller.start()
+        controller = harness.Controller(
+            self._fleet.underlay, f"controller-{len(self.controllers)}", allocate_endpoint(),
+            self.credentials / "controller", etcd_endpoints or members[first:] + members[:first],
+            allocate_endpoint(), options).start()
         self.controllers.append(controller)
         self.run_ctl("export", controllers=[controller])
         return controller
@@ -133,7 +80,7 @@ class Cluster:
     def stop(self):
         for host in self.hosts.values():
             host.stop()
-        running = [controller for controller in self.controllers if controller.process]
+        running = [controller for controller in self.controllers if not controller.is_killed]
         for controller in running:
             controller.send_signal(signal.SIGCONT)
             controller.send_signal(signal.SIGTERM)
@@ -153,8 +100,7 @@ class Cluster:
     def make_ctl_command(self, *arguments, controllers=None):
         endpoints = ",".join(each.endpoint for each in controllers or self.controllers)
         return {"args": [BIN_DIRECTORY / "overlayctl", *map(str, arguments)], "text": True,
-                "env": {**os.environ, "OVERLAY_CONTROLLER": endpoints or "127.0.0.1:1",
-                        "OVERLAY_CREDENTIALS": str(self.credentials / "operator")}}
+                "env": {**self._fleet.environment, "OVERLAY_CONTROLLER": endpoints}}
 
     def run_ctl(self, *arguments, status=0, controllers=None):
         """Returns stdout, followed by stderr if `status` is not 0."""
@@ -190,8 +136,7 @@ class Cluster:
     def start_fleet(self, host_count):
         self.inventory = make_fleet_inventory(host_count)
         self.run_ctl("apply", self.write_inventory(self.inventory))
-        self.run_ctl("credentials", self.credentials, "--inventory",
-                     self.write_inventory(self.inventory))
+        self._fleet.create_credentials("--inventory", self.write_inventory(self.inventory))
         for number in range(1, host_count + 1):
             self.add_host(number).start()
         self.run_ctl("wait")
@@ -201,7 +146,7 @@ class Cluster:
         """Consecutive hosts prefer different controllers."""
         name = f"h{number}"
         if not (self.credentials / "hosts" / name).exists():
-            self.run_ctl("credentials", self.credentials, "--host", name)
+            self._fleet.create_credentials("--host", name)
         endpoints = [controller.endpoint for controller in self.controllers]
         first = (number - 1) % len(endpoints)
         self.hosts[name] = MockHost(self, name, f"192.0.2.{number}",
@@ -209,19 +154,17 @@ class Cluster:
         return self.hosts[name]
 
     def run_etcdctl(self, *arguments):
-        return subprocess.run(
-            ["etcdctl", "--endpoints", self.members[0].endpoint, *arguments], check=True,
-            capture_output=True, text=True, env={**os.environ, "ETCDCTL_API": "3"}).stdout
+        return self._fleet.run_etcdctl(*arguments).stdout
 
     def save_backup(self):
-        self.run_etcdctl("snapshot", "save", self.directory / "backup.db")
+        self._fleet.save_backup()
 
     def restore_backup(self):
         for member in self.members:
             member.kill()
         for member in self.members:
             member.data_directory.rename(f"{member.data_directory}-{next(PORTS)}")
-            self.run_etcdctl("snapshot", "restore", self.directory / "backup.db", *member.identity)
+            member.restore_snapshot(self.directory / "backup.db")
             member.start()
         self.wait_for_store()
 
@@ -229,7 +172,7 @@ class Cluster:
         """`status` exits 1 until a running controller has reconnected to a restarted etcd."""
         for controller in self.controllers:
             command = self.make_ctl_command("status", controllers=[controller])
-            wait_until(lambda: not controller.process
+            wait_until(lambda: controller.is_killed
                        or subprocess.run(**command, capture_output=True).returncode == 0)
 
     def get_dashboard_token(self):
