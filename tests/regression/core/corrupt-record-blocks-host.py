@@ -6,11 +6,10 @@ peer h2 reboots, and must be able to send to h1 again. --control leaves the reco
 """
 import re
 import struct
-import sys
 import time
 
-sys.dont_write_bytecode = True
-from fleet import SetupError, Stream, run_test  # noqa: E402
+from core_setup import CoreFleet
+from harness import SetupError, UdpFrameStream, run_scenario
 
 # Field 2 of paths.InboundEntry, fenced_at, with its 8 bytes of value.
 FENCED_AT_PATTERN = re.compile(rb"\x11(?=(.{8}))", re.DOTALL)
@@ -19,7 +18,7 @@ INVERTED_BIT = 56
 
 
 def measure_stream(source, destination, duration):
-    stream = Stream(source, destination)
+    stream = UdpFrameStream(source, destination)
     time.sleep(duration)
     return stream.finish_stream(1)
 
@@ -35,7 +34,7 @@ def invert_fence_time_bit(path):
 
 
 def test_corrupt_record(fleet, is_control):
-    receiver, sender = fleet.add_host(), fleet.add_host()
+    receiver, sender = fleet.add_next_host(), fleet.add_next_host()
     destination, source = fleet.add_vm(receiver), fleet.add_vm(sender)
     fleet.start_fleet("switched")
     measure_stream(source, destination, 0.3)
@@ -43,7 +42,7 @@ def test_corrupt_record(fleet, is_control):
     sender.start_daemon()
     if measure_stream(source, destination, 0.3)["lost"]:
         raise SetupError("frames were lost with an intact record")
-    receiver.stop_daemon()
+    receiver.kill_daemon()
     if not is_control:
         invert_fence_time_bit(receiver.runtime_directory / "record")
     receiver.start_daemon()
@@ -55,4 +54,4 @@ def test_corrupt_record(fleet, is_control):
     return bool(result["lost"]), f"{result}, errors {errors}, status ends with {summary!r}"
 
 
-run_test(test_corrupt_record)
+run_scenario(test_corrupt_record, CoreFleet)

@@ -3,7 +3,8 @@
 
 The dead port is a busy pair's spare one. Three outages of 0.5 s begin 4.5 s apart.
 With --control, the spare port works."""
-from fleet import run_test
+from core_setup import CoreFleet
+from harness import run_scenario
 from spare_port import run_outages
 
 
@@ -12,4 +13,4 @@ def test_outages(fleet, is_control):
     return any(counts[key] for key in ("lost", "repeated", "reordered")), str(counts)
 
 
-run_test(test_outages)
+run_scenario(test_outages, CoreFleet)

@@ -3,6 +3,7 @@
 
 With --control, the outage lasts 300 ms, which is long enough for the lanes to pause."""
 from fast_flow import test_outage
-from fleet import run_test
+from core_setup import CoreFleet
+from harness import run_scenario
 
-run_test(lambda fleet, is_control: test_outage(fleet, is_control, reply_delay=0.06))
+run_scenario(lambda fleet, is_control: test_outage(fleet, is_control, reply_delay=0.06), CoreFleet)

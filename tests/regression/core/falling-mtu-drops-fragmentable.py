@@ -6,11 +6,10 @@ packets over 1,400 bytes. With --control it does so from the start.
 """
 import contextlib
 import struct
-import sys
 import time
 
-sys.dont_write_bytecode = True
-from fleet import run_test  # noqa: E402
+from core_setup import CoreFleet
+from harness import run_scenario
 
 FRAME_COUNT = 800
 FRAME_RATE = 200
@@ -29,12 +28,12 @@ def receive_frames(connection):
 
 
 def test_falling_mtu(fleet, is_control):
-    source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    source, destination = fleet.add_vm(fleet.add_next_host()), fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet("switched")
     source_socket, destination_socket = source.open_socket(), destination.open_socket()
     for number in range(FRAME_COUNT):
         if number == (0 if is_control else FALL_INDEX):
-            fleet.set_underlay_rules("meta l4proto udp ip length > 1400 drop")
+            fleet.underlay.set_rules("meta l4proto udp ip length > 1400 drop")
         source_socket.send(source.build_udp_frame(
             destination, 1000, MARKER + struct.pack("!I", number), 1450, flags=0))
         time.sleep(1 / FRAME_RATE)
@@ -48,4 +47,4 @@ def test_falling_mtu(fleet, is_control):
         f"{reply_count} replies, and its host counted {counters}")
 
 
-run_test(test_falling_mtu)
+run_scenario(test_falling_mtu, CoreFleet)

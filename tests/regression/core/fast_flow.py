@@ -5,7 +5,7 @@ import struct
 import subprocess
 import time
 
-from fleet import SO_RCVBUFFORCE, SetupError, Stream, run_command
+from harness import SO_RCVBUFFORCE, SetupError, UdpFrameStream, run_shell
 from reply_delay import delay_replies
 
 FRAME_RATE = 60000
@@ -21,17 +21,17 @@ chain filter { type filter hook forward priority 0; ip daddr @unreachable drop; 
 
 
 def test_outage(fleet, is_control, reply_delay=0):
-    source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    source, destination = fleet.add_vm(fleet.add_next_host()), fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet("switched", has_loss_repair=True)
     if reply_delay:
         delay_replies(reply_delay)
-        stream = Stream(source, destination)
+        stream = UdpFrameStream(source, destination)
         time.sleep(3)
         stream.finish_stream()
     sender, receiver = source.open_socket(0), destination.open_socket()
     receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
     header = source.build_udp_frame(destination, 1000, TAG, 36)[:-4]
-    run_command("nft -f -", input=RULESET)
+    run_shell("nft -f -", input_text=RULESET)
     element = f"{{ {destination.host.address} timeout {300 if is_control else 90}ms }}"
     start_times = list(OUTAGE_START_TIMES)
     sent_count, start_time = 0, time.monotonic()

@@ -5,7 +5,8 @@ The underlay drops every 50th original from h1 to h2 and no retransmission, at a
 100 ms. Four source ports die, one after the other. With --control, no port dies."""
 import time
 
-from fleet import Stream, run_test
+from core_setup import CoreFleet
+from harness import UdpFrameStream, run_scenario
 from reply_delay import ORIGINAL_MATCH, delay_replies
 
 REPLY_DELAY = 0.1
@@ -13,21 +14,21 @@ DEAD_PORTS = (61441, 61445, 61449, 61453)
 
 
 def test_fence(fleet, is_control):
-    source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    source, destination = fleet.add_vm(fleet.add_next_host()), fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet("switched", has_loss_repair=True)
     delay_replies(REPLY_DELAY)
-    stream = Stream(source, destination, rate=2000, flow_count=64, burst_size=4)
+    stream = UdpFrameStream(source, destination, rate=2000, flow_count=64, burst_size=4)
     time.sleep(3)
     rules = [f"{ORIGINAL_MATCH} ip daddr {destination.host.address} numgen inc mod 50 0 drop"]
     for port in DEAD_PORTS:
         if not is_control:
             rules.insert(0, f"ip daddr {destination.host.address} udp sport {port} drop")
-        fleet.set_underlay_rules(*rules)
+        fleet.underlay.set_rules(*rules)
         time.sleep(2)
-    fleet.set_underlay_rules()
+    fleet.underlay.set_rules()
     counts = stream.finish_stream()
     fence_count = source.host.get_counters().get("fences", 0)
     return counts["lost"] != 0, f"{counts}, and h1 fenced {fence_count} paths"
 
 
-run_test(test_fence)
+run_scenario(test_fence, CoreFleet)

@@ -8,7 +8,8 @@ import os
 import signal
 from pathlib import Path
 
-from fleet import LIBC, SetupError, run_test, wait_until
+from core_setup import CoreFleet
+from harness import LIBC, SetupError, poll_until, run_scenario, wait_until
 
 PTRACE_SEIZE = 0x4206
 PTRACE_INTERRUPT = 0x4207
@@ -25,18 +26,18 @@ def find_keeper_pid():
 
 
 def test_restart(fleet, is_control):
-    host = fleet.add_vm(fleet.add_host()).host
+    host = fleet.add_vm(fleet.add_next_host()).host
     fleet.start_fleet()
-    pid = wait_until(find_keeper_pid, 20, "the device keeper")
+    pid = wait_until(find_keeper_pid, "the device keeper", 20)
     if not is_control:
         for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
             if LIBC.ptrace(request, pid, None, None) != 0:
                 raise SetupError(f"ptrace request {request:#x} failed for process {pid}")
         os.waitpid(pid, 0)
-    host.stop_daemon(signal.SIGTERM)
+    host.stop_daemon(signal.SIGTERM, timeout_s=20)
     host.start_daemon()
-    is_attached = wait_until(lambda: host.get_status().get("error") == "", 3)
+    is_attached = poll_until(lambda: host.get_status().get("error") == "", 3)
     return not is_attached, f"the host's error is {host.get_status().get('error')!r}"
 
 
-run_test(test_restart)
+run_scenario(test_restart, CoreFleet)

@@ -6,14 +6,15 @@ import contextlib
 import socket
 import time
 
-from fleet import Stream, run_test
+from core_setup import CoreFleet
+from harness import UdpFrameStream, run_scenario
 
 BULK_FRAME_COUNT = 40000
 BULK_RATE = 25000
 
 
 def test_header_pool(fleet, is_control):
-    sender, receiver, third_host = (fleet.add_host() for _ in range(3))
+    sender, receiver, third_host = (fleet.add_next_host() for _ in range(3))
     source, destination = fleet.add_vm(sender), fleet.add_vm(receiver)
     bulk_source, bulk_destination = fleet.add_vm(sender, "other"), fleet.add_vm(third_host, "other")
     fleet.start_fleet("switched")
@@ -22,18 +23,18 @@ def test_header_pool(fleet, is_control):
     bulk_socket = bulk_source.open_socket()
     frames = [bulk_source.build_udp_frame(bulk_destination, 7, index.to_bytes(4, "big"), 1400)
               for index in range(BULK_FRAME_COUNT)]
-    stream = Stream(source, destination, rate=200, ip_sizes=(1500,))
+    stream = UdpFrameStream(source, destination, rate=200, ip_sizes=(1500,))
     time.sleep(1)
     bulk_socket.send(frames[0])
     time.sleep(0.05)
     if not is_control:
-        fleet.set_underlay_rules(f"ip daddr {third_host.address} drop")
+        fleet.underlay.set_rules(f"ip daddr {third_host.address} drop")
     start_time = time.monotonic()
     for index, frame in enumerate(frames):
         bulk_socket.send(frame)
         if index % 100 == 0:
             time.sleep(max(0, start_time + index / BULK_RATE - time.monotonic()))
-    fleet.set_underlay_rules(f"ip daddr {receiver.address} ip length > 1500 drop",
+    fleet.underlay.set_rules(f"ip daddr {receiver.address} ip length > 1500 drop",
                              "" if is_control else f"ip daddr {third_host.address} drop")
     lowered_at = time.monotonic()
     time.sleep(9)
@@ -50,4 +51,4 @@ def test_header_pool(fleet, is_control):
             f"first signal came {first_signal - lowered_at:.2f} s after the MTU fell")
 
 
-run_test(test_header_pool)
+run_scenario(test_header_pool, CoreFleet)

@@ -7,7 +7,8 @@ import contextlib
 import time
 import types
 
-from fleet import SetupError, run_test
+from core_setup import CoreFleet
+from harness import SetupError, run_scenario
 
 GUEST_COUNT = 8
 LIMIT_FPS = 100
@@ -18,12 +19,12 @@ EVERYONE = types.SimpleNamespace(mac=b"\xff" * 6, address=b"\xff" * 4)
 
 
 def test_limit(fleet, is_control):
-    host = fleet.add_host()
+    host = fleet.add_next_host()
     guests = [
         fleet.add_vm(host, settings=f"broadcast_limit_fps = {LIMIT_FPS}")
         for _ in range(GUEST_COUNT)
     ]
-    receiver = fleet.add_vm(fleet.add_host())
+    receiver = fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet()
     connections = [guest.open_socket() for guest in guests]
     receiver_socket = receiver.open_socket()
@@ -52,4 +53,4 @@ def test_limit(fleet, is_control):
     )
 
 
-run_test(test_limit)
+run_scenario(test_limit, CoreFleet)

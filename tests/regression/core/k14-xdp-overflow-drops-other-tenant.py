@@ -11,7 +11,8 @@ import random
 import socket
 import time
 
-from fleet import Stream, run_command, run_test
+from core_setup import CoreFleet
+from harness import UdpFrameStream, run_scenario, run_shell
 
 FLOOD_HOST_COUNT = 16
 CPU_SHARING_GUEST_COUNT = 6
@@ -37,17 +38,17 @@ def start_flood(source, destination, is_control):
 
 
 def test_flood(fleet, is_control):
-    source = fleet.add_vm(fleet.add_host(), "quiet")
-    destination = fleet.add_vm(fleet.add_host("workers = 1", XDP_SETTINGS), "quiet")
+    source = fleet.add_vm(fleet.add_next_host(), "quiet")
+    destination = fleet.add_vm(fleet.add_next_host("workers = 1", XDP_SETTINGS), "quiet")
     flood_destination = fleet.add_vm(destination.host, "noisy")
-    flood_sources = [fleet.add_vm(fleet.add_host(), "noisy") for _ in range(FLOOD_HOST_COUNT)]
-    run_command("ethtool -K r2 tx off")
+    flood_sources = [fleet.add_vm(fleet.add_next_host(), "noisy") for _ in range(FLOOD_HOST_COUNT)]
+    run_shell("ethtool -K r2 tx off")
     fleet.start_fleet("switched", has_loss_repair=True)
     shared_cpus = {random.choice(sorted(os.sched_getaffinity(0)))}
-    for thread_id in os.listdir(f"/proc/{destination.host.process.pid}/task"):
+    for thread_id in os.listdir(f"/proc/{destination.host.daemon.pid}/task"):
         os.sched_setaffinity(int(thread_id), shared_cpus)
     for _ in range(MAX_FLOOD_COUNT):
-        stream = Stream(source, destination, rate=5000, burst_size=5)
+        stream = UdpFrameStream(source, destination, rate=5000, burst_size=5)
         time.sleep(1)
         pids = [start_flood(vm, flood_destination, is_control) for vm in flood_sources]
         for pid in pids[:CPU_SHARING_GUEST_COUNT]:
@@ -62,4 +63,4 @@ def test_flood(fleet, is_control):
     return counts["lost"] > 0, f"the other tenant had {counts}; h2 has {drops}"
 
 
-run_test(test_flood)
+run_scenario(test_flood, CoreFleet)

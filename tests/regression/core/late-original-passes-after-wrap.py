@@ -12,7 +12,8 @@ import threading
 import time
 from pathlib import Path
 
-from fleet import SetupError, run_command, run_test
+from core_setup import CoreFleet
+from harness import SetupError, run_scenario, run_shell
 
 DETOUR_DELAY = 1.5
 DELAYED_COUNT = 20
@@ -32,10 +33,10 @@ iif r1 udp dport 6081 udp length > 400 @th,96,24 != 0xffffff @th,73,1 0 meta mar
 def start_detour():
     descriptor = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", b"detour", IFF_TUN_NO_PI))
-    run_command("ip link set detour mtu 1600 up")
-    run_command("ip route add default dev detour table 5")
-    run_command("ip rule add fwmark 1 table 5")
-    run_command("nft -f -", input=RULESET)
+    run_shell("ip link set detour mtu 1600 up")
+    run_shell("ip route add default dev detour table 5")
+    run_shell("ip rule add fwmark 1 table 5")
+    run_shell("nft -f -", input_text=RULESET)
     for device in ("all", "detour"):
         Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
     packets = queue.SimpleQueue()
@@ -55,7 +56,7 @@ def start_detour():
 
 
 def test_wrap(fleet, is_control):
-    source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    source, destination = fleet.add_vm(fleet.add_next_host()), fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet("switched", has_loss_repair=True)
     start_detour()
     sender, receiver = source.open_socket(0), destination.open_socket()
@@ -83,4 +84,4 @@ def test_wrap(fleet, is_control):
     return repeated_count != 0, f"{repeated_count} of {sent_count} frames arrived twice"
 
 
-run_test(test_wrap)
+run_scenario(test_wrap, CoreFleet)

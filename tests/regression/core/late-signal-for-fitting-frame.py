@@ -4,22 +4,23 @@ ICMP too-big reply whose MTU is at least its size. With --control the path has t
 start."""
 import time
 
-from fleet import SetupError, Stream, run_test
+from core_setup import CoreFleet
+from harness import SetupError, UdpFrameStream, run_scenario
 
 IP_SIZE = 1480
 MTU_RULE = "ip length > 1560 drop"
 
 
 def test_late_signal(fleet, is_control):
-    source = fleet.add_vm(fleet.add_host(), settings=f"tags = {list(range(1, 16))}")
-    destination = fleet.add_vm(fleet.add_host())
+    source = fleet.add_vm(fleet.add_next_host(), settings=f"tags = {list(range(1, 16))}")
+    destination = fleet.add_vm(fleet.add_next_host())
     fleet.networks["tenant"] = "omit_tags_to_fit = true"
     fleet.start_fleet("switched")
     if is_control:
-        fleet.set_underlay_rules(MTU_RULE)
-    stream = Stream(source, destination, rate=900, ip_sizes=(IP_SIZE,))
+        fleet.underlay.set_rules(MTU_RULE)
+    stream = UdpFrameStream(source, destination, rate=900, ip_sizes=(IP_SIZE,))
     time.sleep(1)
-    fleet.set_underlay_rules(MTU_RULE)
+    fleet.underlay.set_rules(MTU_RULE)
     time.sleep(3)
     counts = stream.finish_stream()
     if counts["delivered"] == 0:
@@ -32,4 +33,4 @@ def test_late_signal(fleet, is_control):
     )
 
 
-run_test(test_late_signal)
+run_scenario(test_late_signal, CoreFleet)

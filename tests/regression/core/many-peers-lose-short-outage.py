@@ -5,7 +5,8 @@ The lanes are to pause after 110 ms, so that the outage's frames are sent again.
 With --control, the host has one active peer."""
 import time
 
-from fleet import SetupError, Stream, run_test
+from core_setup import CoreFleet
+from harness import SetupError, UdpFrameStream, run_scenario
 
 PEER_COUNT = 7
 OUTAGE_COUNT = 15
@@ -15,15 +16,15 @@ RECOVERY_DURATION = 2.5
 
 
 def test_outages(fleet, is_control):
-    source, *destinations = (fleet.add_vm(fleet.add_host()) for _ in range(1 + PEER_COUNT))
+    source, *destinations = (fleet.add_vm(fleet.add_next_host()) for _ in range(1 + PEER_COUNT))
     fleet.start_fleet("switched")
-    streams = [Stream(source, destination, rate=150)
+    streams = [UdpFrameStream(source, destination, rate=150)
                for destination in destinations[:1 if is_control else PEER_COUNT]]
     time.sleep(RECOVERY_DURATION)
     for _ in range(OUTAGE_COUNT):
-        fleet.set_underlay_rules("iif r1 drop", "oif r1 drop")
+        fleet.underlay.set_rules("iif r1 drop", "oif r1 drop")
         time.sleep(OUTAGE_DURATION)
-        fleet.set_underlay_rules()
+        fleet.underlay.set_rules()
         time.sleep(RECOVERY_DURATION)
     for stream in streams:
         stream.is_sending = False
@@ -34,4 +35,4 @@ def test_outages(fleet, is_control):
     return any(lost_counts), f"the peers lost {lost_counts} frames, and h1 resent {resent_count}"
 
 
-run_test(test_outages)
+run_scenario(test_outages, CoreFleet)

@@ -7,23 +7,24 @@ import contextlib
 import signal
 import time
 
-from fleet import run_command, run_test
+from core_setup import CoreFleet
+from harness import run_scenario, run_shell
 
 FRAME_COUNT = 100
 
 
 def test_restart(fleet, is_control):
-    source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    source, destination = fleet.add_vm(fleet.add_next_host()), fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet("switched")
     host = source.host
     # The other host's namespace serves as the guest's.
-    host.run_command(f"ip link set {source.interface} netns {destination.host.name}")
-    run_command(f"ip -n {destination.host.name} link set {source.interface} up")
+    host.run_shell(f"ip link set {source.interface} netns {destination.host.name}")
+    run_shell(f"ip -n {destination.host.name} link set {source.interface} up")
     source.host = destination.host
     sender, receiver = source.open_socket(), destination.open_socket()
     receiver.settimeout(2)
     time.sleep(2)
-    host.stop_daemon(signal.SIGTERM)
+    host.stop_daemon(signal.SIGTERM, timeout_s=20)
     if is_control:
         host.start_daemon()
         time.sleep(1)
@@ -39,4 +40,4 @@ def test_restart(fleet, is_control):
     return count != FRAME_COUNT, f"{count} of {FRAME_COUNT} frames arrived"
 
 
-run_test(test_restart)
+run_scenario(test_restart, CoreFleet)

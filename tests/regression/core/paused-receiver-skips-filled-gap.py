@@ -6,7 +6,8 @@ The underlay drops every hundredth original from h1 to h2 and no retransmission,
 import signal
 import time
 
-from fleet import Stream, run_test
+from core_setup import CoreFleet
+from harness import UdpFrameStream, run_scenario
 from reply_delay import ORIGINAL_MATCH, delay_replies
 
 REPLY_DELAY = 0.1
@@ -14,22 +15,22 @@ PAUSE_COUNT = 4
 
 
 def test_pause(fleet, is_control):
-    source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    source, destination = fleet.add_vm(fleet.add_next_host()), fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet("switched", has_loss_repair=True)
     delay_replies(REPLY_DELAY)
-    stream = Stream(source, destination, rate=2000, flow_count=1, burst_size=4)
+    stream = UdpFrameStream(source, destination, rate=2000, flow_count=1, burst_size=4)
     time.sleep(2)
     for _ in range(PAUSE_COUNT):
-        fleet.set_underlay_rules(f"{ORIGINAL_MATCH} numgen inc mod 100 0 drop")
+        fleet.underlay.set_rules(f"{ORIGINAL_MATCH} numgen inc mod 100 0 drop")
         time.sleep(0.3)
-        destination.host.process.send_signal(signal.SIGSTOP)
+        destination.host.daemon.send_signal(signal.SIGSTOP)
         resume_time = time.monotonic() + (0.2 if is_control else 0.7)
-        fleet.set_underlay_rules()
+        fleet.underlay.set_rules()
         time.sleep(max(0, resume_time - time.monotonic()))
-        destination.host.process.send_signal(signal.SIGCONT)
+        destination.host.daemon.send_signal(signal.SIGCONT)
         time.sleep(1.5)
     counts = stream.finish_stream()
     return counts["lost"] != 0, f"{counts}, and h2 has {destination.host.get_counters()}"
 
 
-run_test(test_pause)
+run_scenario(test_pause, CoreFleet)

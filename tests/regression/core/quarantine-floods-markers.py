@@ -3,7 +3,8 @@
 
 An outage puts the 15 ports of a busy pair in quarantine, and the spare port is dead.
 With --control, the spare port works."""
-from fleet import run_test
+from core_setup import CoreFleet
+from harness import run_scenario
 from spare_port import run_outages
 
 # About eight times the count with --control.
@@ -17,4 +18,4 @@ def test_quarantine(fleet, is_control):
     return has_bug, f"h1 sent {message_count} control messages, {counts}"
 
 
-run_test(test_quarantine)
+run_scenario(test_quarantine, CoreFleet)

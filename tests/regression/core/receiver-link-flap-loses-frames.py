@@ -4,30 +4,30 @@
 The receiver's link goes down behind a Linux router, whose ARP queue keeps only the newest packets
 and sends them when the link returns. With --control, the router has no such queue.
 """
-import sys
 import time
 
-sys.dont_write_bytecode = True
-from fleet import Stream, run_command, run_test  # noqa: E402
+from core_setup import CoreFleet
+from harness import UdpFrameStream, run_scenario, run_shell
 
 OUTAGE_DURATION = 0.6
 
 
 def test_link_flap(fleet, is_control):
-    source = fleet.add_vm(fleet.add_host())
-    destination = fleet.add_vm(fleet.add_host())
+    source = fleet.add_vm(fleet.add_next_host())
+    destination = fleet.add_vm(fleet.add_next_host())
     if is_control:
-        run_command("sysctl -qw net.ipv4.neigh.r2.unres_qlen_bytes=0")
+        run_shell("sysctl -qw net.ipv4.neigh.r2.unres_qlen_bytes=0")
     fleet.start_fleet("switched", has_loss_repair=True)
-    stream = Stream(source, destination, rate=2000, ip_sizes=(1000,), burst_size=4)
+    stream = UdpFrameStream(source, destination, rate=2000, ip_sizes=(1000,), burst_size=4)
     time.sleep(2)
-    destination.host.run_command("ip link set eth0 down")
+    destination.host.run_shell("ip link set eth0 down")
     time.sleep(OUTAGE_DURATION)
-    destination.host.run_command(
-        "ip -batch -", input="link set eth0 up\nroute add default via 10.77.2.1\n")
+    destination.host.run_shell(
+        "ip -batch -", input_text="link set eth0 up\nroute add default via 10.77.2.1\n"
+    )
     time.sleep(2)
     result = stream.finish_stream(5)
     return bool(result["lost"]), str(result)
 
 
-run_test(test_link_flap)
+run_scenario(test_link_flap, CoreFleet)

@@ -12,7 +12,8 @@ import threading
 import time
 from pathlib import Path
 
-from fleet import SetupError, Stream, run_command, run_test
+from core_setup import CoreFleet
+from harness import SetupError, UdpFrameStream, run_scenario, run_shell
 
 DIRECT_DELAY = 0.001
 DETOUR_DELAY = 0.5
@@ -26,8 +27,8 @@ def start_delay_line(name, table, delay):
     """Creates the routing table `table`, whose packets return to the router after `delay`."""
     descriptor = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN_NO_PI))
-    run_command(f"ip link set {name} mtu 1600 txqueuelen 20000 up")
-    run_command(f"ip route add default dev {name} table {table}")
+    run_shell(f"ip link set {name} mtu 1600 txqueuelen 20000 up")
+    run_shell(f"ip route add default dev {name} table {table}")
     for device in ("all", name):
         Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
     packets = queue.SimpleQueue()
@@ -48,18 +49,18 @@ def start_delay_line(name, table, delay):
 
 
 def test_detour(fleet, is_control):
-    source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    source, destination = fleet.add_vm(fleet.add_next_host()), fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet("switched", has_loss_repair=True)
     start_delay_line("detour", 5, DETOUR_DELAY)
     start_delay_line("reply", 6, DIRECT_DELAY)
-    run_command("ip rule add iif r2 to 10.77.1.2 table 6")
+    run_shell("ip rule add iif r2 to 10.77.1.2 table 6")
     rate, burst_size = (200, 1) if is_control else (5000, 10)
-    stream = Stream(source, destination, rate=rate, flow_count=1, burst_size=burst_size)
+    stream = UdpFrameStream(source, destination, rate=rate, flow_count=1, burst_size=burst_size)
     time.sleep(1)
     for _ in range(DETOUR_COUNT):
-        run_command("ip rule add iif r1 to 10.77.2.2 table 5")
+        run_shell("ip rule add iif r1 to 10.77.2.2 table 5")
         time.sleep(DETOUR_DURATION)
-        run_command("ip rule delete iif r1 to 10.77.2.2 table 5")
+        run_shell("ip rule delete iif r1 to 10.77.2.2 table 5")
         time.sleep(1.2)
     counts = stream.finish_stream()
     resent_count = source.host.get_counters().get("resent", 0)
@@ -68,4 +69,4 @@ def test_detour(fleet, is_control):
     return counts["repeated"] + counts["reordered"] != 0, f"{counts}, and h1 resent {resent_count}"
 
 
-run_test(test_detour)
+run_scenario(test_detour, CoreFleet)

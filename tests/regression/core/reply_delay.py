@@ -7,7 +7,7 @@ import threading
 import time
 from pathlib import Path
 
-from fleet import run_command
+from harness import run_shell
 
 TUNSETIFF = 0x400454CA
 IFF_TUN_NO_PI = 0x1001
@@ -19,9 +19,9 @@ def delay_replies(delay, mtu=1600):
     """Delays the packets from h2 to h1 by delay seconds."""
     descriptor = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", b"delay", IFF_TUN_NO_PI))
-    run_command(f"ip link set delay mtu {mtu} txqueuelen 20000 up")
-    run_command("ip route add default dev delay table 5")
-    run_command("ip rule add iif r2 to 10.77.1.2 table 5")
+    run_shell(f"ip link set delay mtu {mtu} txqueuelen 20000 up")
+    run_shell("ip route add default dev delay table 5")
+    run_shell("ip rule add iif r2 to 10.77.1.2 table 5")
     for device in ("all", "delay"):
         Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
     packets = queue.SimpleQueue()

@@ -6,7 +6,8 @@ import struct
 import threading
 import time
 
-from fleet import SetupError, run_test
+from core_setup import CoreFleet
+from harness import SetupError, run_scenario
 
 FRAME_COUNT = 15000
 FRAME_RATE = 5000
@@ -14,7 +15,7 @@ PAYLOAD_OFFSET = 42
 
 
 def test_resend(fleet, is_control):
-    source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    source, destination = fleet.add_vm(fleet.add_next_host()), fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet("switched")
     prefix = bytes(0 if is_control else 100)
     source_socket, destination_socket = source.open_socket(), destination.open_socket()
@@ -25,7 +26,7 @@ def test_resend(fleet, is_control):
         )
         time.sleep(max(0, start_time + number / FRAME_RATE - time.monotonic()))
         if number == FRAME_RATE:
-            threading.Thread(target=fleet.set_underlay_rules, args=("udp dport 6081 drop",)).start()
+            threading.Thread(target=fleet.underlay.set_rules, args=("udp dport 6081 drop",)).start()
     destination_socket.settimeout(2)
     numbers = set()
     with contextlib.suppress(TimeoutError):
@@ -45,4 +46,4 @@ def test_resend(fleet, is_control):
     )
 
 
-run_test(test_resend)
+run_scenario(test_resend, CoreFleet)

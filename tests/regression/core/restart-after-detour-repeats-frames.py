@@ -13,7 +13,8 @@ import threading
 import time
 from pathlib import Path
 
-from fleet import SetupError, Stream, run_command, run_test
+from core_setup import CoreFleet
+from harness import SetupError, UdpFrameStream, run_scenario, run_shell
 
 DETOUR_DELAY = 0.6
 CHANGE_COUNT = 3
@@ -26,8 +27,8 @@ def start_detour():
     """Creates routing table 5, whose packets return to the router after DETOUR_DELAY."""
     descriptor = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", b"detour", IFF_TUN_NO_PI))
-    run_command("ip link set detour mtu 1600 up")
-    run_command("ip route add default dev detour table 5")
+    run_shell("ip link set detour mtu 1600 up")
+    run_shell("ip route add default dev detour table 5")
     for device in ("all", "detour"):
         Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
     packets = queue.SimpleQueue()
@@ -47,20 +48,20 @@ def start_detour():
 
 
 def test_restart(fleet, is_control):
-    source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    source, destination = fleet.add_vm(fleet.add_next_host()), fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet("switched", has_loss_repair=True)
     start_detour()
-    stream = Stream(source, destination, rate=200, flow_count=1)
+    stream = UdpFrameStream(source, destination, rate=200, flow_count=1)
     time.sleep(1)
     for _ in range(CHANGE_COUNT):
-        run_command(f"ip rule add {DETOUR_RULE}")
+        run_shell(f"ip rule add {DETOUR_RULE}")
         time.sleep(2.5)
-        run_command(f"ip rule delete {DETOUR_RULE}")
+        run_shell(f"ip rule delete {DETOUR_RULE}")
         time.sleep(0.05)
         if is_control:
-            destination.host.hand_over()
+            destination.host.attempt_handover(timeout_s=40)
         else:
-            destination.host.stop_daemon(signal.SIGTERM)
+            destination.host.stop_daemon(signal.SIGTERM, timeout_s=20)
             destination.host.start_daemon()
         time.sleep(2)
     counts = stream.finish_stream()
@@ -70,4 +71,4 @@ def test_restart(fleet, is_control):
     return counts["repeated"] != 0, f"{counts}, and h1 resent {resent_count}"
 
 
-run_test(test_restart)
+run_scenario(test_restart, CoreFleet)

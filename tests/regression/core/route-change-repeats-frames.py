@@ -13,7 +13,8 @@ import threading
 import time
 from pathlib import Path
 
-from fleet import SetupError, Stream, run_command, run_test
+from core_setup import CoreFleet
+from harness import SetupError, UdpFrameStream, run_scenario, run_shell
 
 DETOUR_DELAY = 0.3 if "--long-detour" in sys.argv else 0.08
 CHANGE_COUNT = 40
@@ -27,8 +28,8 @@ def start_detour():
     """Creates routing table 5, whose packets return to the router after DETOUR_DELAY."""
     descriptor = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", b"detour", IFF_TUN_NO_PI))
-    run_command("ip link set detour mtu 1600 up")
-    run_command("ip route add default dev detour table 5")
+    run_shell("ip link set detour mtu 1600 up")
+    run_shell("ip route add default dev detour table 5")
     for device in ("all", "detour"):
         Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
     packets = queue.SimpleQueue()
@@ -48,20 +49,22 @@ def start_detour():
 
 
 def test_route_change(fleet, is_control):
-    source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    source, destination = fleet.add_vm(fleet.add_next_host()), fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet("switched")
     start_detour()
-    stream = Stream(source, destination, rate=FRAME_RATE, flow_count=1, burst_size=FRAME_RATE // 5)
+    stream = UdpFrameStream(
+        source, destination, rate=FRAME_RATE, flow_count=1, burst_size=FRAME_RATE // 5
+    )
     for index in range(CHANGE_COUNT):
         if index == 0 or not is_control:
-            run_command(f"ip rule add {DETOUR_RULE}")
+            run_shell(f"ip rule add {DETOUR_RULE}")
         time.sleep(0.3)
         # The route changes while a burst is on the detour.
         sent_count = len(stream.send_times)
         while len(stream.send_times) == sent_count:
             time.sleep(0.001)
         if not is_control:
-            run_command(f"ip rule delete {DETOUR_RULE}")
+            run_shell(f"ip rule delete {DETOUR_RULE}")
         time.sleep(0.1)
     counts = stream.finish_stream()
     if counts["delivered"] == 0:
@@ -70,4 +73,4 @@ def test_route_change(fleet, is_control):
     return counts["repeated"] != 0, f"{counts}, and h1 resent {resent_count}"
 
 
-run_test(test_route_change)
+run_scenario(test_route_change, CoreFleet)

@@ -6,7 +6,8 @@ work."""
 import itertools
 import time
 
-from fleet import Stream, run_test
+from core_setup import CoreFleet
+from harness import UdpFrameStream, run_scenario
 
 FAULT_DURATION = 15
 # (path_count, working forward path, working return path)
@@ -18,11 +19,11 @@ CASES = [
 
 
 def test_route_search(fleet, is_control):
-    receiver = fleet.add_host()
-    senders = [fleet.add_host() for _ in CASES]
+    receiver = fleet.add_next_host()
+    senders = [fleet.add_next_host() for _ in CASES]
     pairs = [(fleet.add_vm(host, host.name), fleet.add_vm(receiver, host.name)) for host in senders]
     fleet.start_fleet("legacy")
-    streams = [Stream(*pair, rate=50) for pair in pairs]
+    streams = [UdpFrameStream(*pair, rate=50) for pair in pairs]
     time.sleep(1)
     rules = []
     for host, (path_count, forward_path, return_path) in zip(senders, CASES):
@@ -31,7 +32,7 @@ def test_route_search(fleet, is_control):
             rules.append(
                 f"ip daddr {host.address} udp sport & {path_count - 1} != {return_path} drop"
             )
-    fleet.set_underlay_rules(*rules)
+    fleet.underlay.set_rules(*rules)
     time.sleep(FAULT_DURATION)
     print(fleet.run_overlayctl("status").stdout)
     for stream in streams:
@@ -48,4 +49,4 @@ def test_route_search(fleet, is_control):
     return bool(losses), f"{len(losses)} of {len(pairs)} connected pairs lost frames: {losses}"
 
 
-run_test(test_route_search)
+run_scenario(test_route_search, CoreFleet)

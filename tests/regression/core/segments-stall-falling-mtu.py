@@ -7,7 +7,8 @@ With --control, the datagrams have DF, so that none is repeated in segments."""
 import threading
 import time
 
-from fleet import Stream, run_test
+from core_setup import CoreFleet
+from harness import UdpFrameStream, run_scenario
 from reply_delay import delay_replies
 
 REPLY_DELAY = 0.02
@@ -17,12 +18,12 @@ MAX_LOST_COUNT = 9000
 
 
 def test_falling_mtu(fleet, is_control):
-    hosts = [fleet.add_host("underlay_mtu = 9000", mtu=9000) for _ in range(2)]
+    hosts = [fleet.add_next_host("underlay_mtu = 9000", mtu=9000) for _ in range(2)]
     source, destination = [fleet.add_vm(host) for host in hosts]
     bystanders = [fleet.add_vm(host, "other") for host in hosts]
     fleet.start_fleet("switched", has_loss_repair=True)
     delay_replies(REPLY_DELAY, mtu=9000)
-    bystander_stream = Stream(*bystanders, rate=200, flow_count=64)
+    bystander_stream = UdpFrameStream(*bystanders, rate=200, flow_count=64)
     connection = source.open_socket(0)
     frames = [source.build_udp_frame(destination, 1000, b"", size, 0x4000 if is_control else 0)
               for size in (8800, 100)]
@@ -37,7 +38,7 @@ def test_falling_mtu(fleet, is_control):
     sender = threading.Thread(target=send_frames)
     sender.start()
     time.sleep(2)
-    fleet.set_underlay_rules("meta length > 1600 drop")
+    fleet.underlay.set_rules("meta length > 1600 drop")
     sender.join()
     time.sleep(2)
     counts = bystander_stream.finish_stream()
@@ -48,4 +49,4 @@ def test_falling_mtu(fleet, is_control):
     return has_bug, f"the other tenant has {counts}, h1 {counters}, h2 {hosts[1].get_counters()}"
 
 
-run_test(test_falling_mtu)
+run_scenario(test_falling_mtu, CoreFleet)

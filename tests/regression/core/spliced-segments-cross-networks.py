@@ -7,7 +7,8 @@ With --control, it drops no segment."""
 import select
 import time
 
-from fleet import run_test
+from core_setup import CoreFleet
+from harness import run_scenario
 
 IS_TENANT_PACKET = "udp dport 6081 @th,96,24 != 0xffffff"
 IS_SEGMENT = "udp dport 6081 @th,96,24 0xffffff @th,248,8 72"
@@ -22,7 +23,7 @@ def receive_frames(connection):
 
 
 def test_splice(fleet, is_control):
-    hosts = [fleet.add_host(), fleet.add_host()]
+    hosts = [fleet.add_next_host(), fleet.add_next_host()]
     red, blue = [[fleet.add_vm(host, name) for host in hosts] for name in ("red", "blue")]
     for original, clone in zip(red, blue):
         clone.mac, clone.address = original.mac, original.address
@@ -42,7 +43,7 @@ def test_splice(fleet, is_control):
     if not is_control:
         rules.append(f"{IS_SEGMENT} numgen inc mod 8 1-4 drop")
     for port in range(1000, 1000 + PORT_COUNT):
-        fleet.set_underlay_rules(*rules)
+        fleet.underlay.set_rules(*rules)
         send_datagram(red_sender, port, b"RED", 1400)
         send_datagram(blue_sender, port, b"BLUE", 1400)
         time.sleep(0.002)
@@ -56,4 +57,4 @@ def test_splice(fleet, is_control):
                              f"of network blue; h1 has {hosts[0].get_counters()}")
 
 
-run_test(test_splice)
+run_scenario(test_splice, CoreFleet)

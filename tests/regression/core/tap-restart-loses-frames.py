@@ -9,7 +9,8 @@ import os
 import signal
 from pathlib import Path
 
-from fleet import run_test, wait_until
+from core_setup import CoreFleet
+from harness import poll_until, run_scenario
 
 FRAME_COUNT = 100
 
@@ -23,7 +24,7 @@ def stop_keepers():
 
 
 def test_restart(fleet, is_control):
-    source, destination = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    source, destination = fleet.add_vm(fleet.add_next_host()), fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet("switched")
     sender, receiver = source.open_socket(), destination.open_socket()
     receiver.settimeout(5)
@@ -37,7 +38,7 @@ def test_restart(fleet, is_control):
                   for index in range(FRAME_COUNT)]
         if is_keeper_stopped:
             stop_keepers()
-        host.stop_daemon(signal_number)
+        host.stop_daemon(signal_number, timeout_s=20)
         if is_control:
             host.start_daemon()
         for frame in frames:
@@ -51,10 +52,11 @@ def test_restart(fleet, is_control):
                     received.append(frame)
         if received != frames:
             return True, f"{len(received)} of {FRAME_COUNT} frames arrived after {name}"
-    host.stop_daemon(signal.SIGTERM)
-    is_released = wait_until(
-        lambda: "NO-CARRIER" in host.run_command(f"ip link show {source.interface}").stdout, 20)
+    host.stop_daemon(signal.SIGTERM, timeout_s=20)
+    is_released = poll_until(
+        lambda: "NO-CARRIER" in host.run_shell(f"ip link show {source.interface}"), 20
+    )
     return not is_released, f"no frame was lost; the device was released later: {is_released}"
 
 
-run_test(test_restart)
+run_scenario(test_restart, CoreFleet)

@@ -11,7 +11,8 @@ import re
 import time
 from pathlib import Path
 
-from fleet import SetupError, Stream, run_command, run_test
+from core_setup import CoreFleet
+from harness import SetupError, UdpFrameStream, run_scenario, run_shell
 from reply_delay import delay_replies
 
 REPLY_DELAY = 0.3
@@ -25,27 +26,29 @@ ORIGINAL_MATCH = f"{TUNNEL_MATCH} @th,96,24 != 0xffffff @th,74,1 0"
 
 
 def count_matched_packets():
-    rules = run_command("nft list table ip underlay").stdout
+    rules = run_shell("nft list table ip underlay")
     return sum(map(int, re.findall(r"counter packets (\d+)", rules)))
 
 
 def replace_host(fleet, vms, host, build):
     """Returns the problems of one handover."""
     for other in fleet.hosts:
-        other.stop_daemon()
-        other.start_daemon(PREVIOUS_BUILD)
-    stream = Stream(*vms, rate=500, flow_count=4, ip_sizes=(SMALL_SIZE,) * 9 + (DROPPED_SIZE,))
+        other.kill_daemon()
+        other.start_daemon(build=PREVIOUS_BUILD)
+    stream = UdpFrameStream(
+        *vms, rate=500, flow_count=4, ip_sizes=(SMALL_SIZE,) * 9 + (DROPPED_SIZE,)
+    )
     time.sleep(5)
-    fleet.set_underlay_rules(f"iif r1 {ORIGINAL_MATCH} meta length > {DROPPED_SIZE} counter drop")
+    fleet.underlay.set_rules(f"iif r1 {ORIGINAL_MATCH} meta length > {DROPPED_SIZE} counter drop")
     time.sleep(1)
-    if host.hand_over(build) != 0:
+    if host.attempt_handover(timeout_s=40, build=build) != 0:
         raise SetupError(f"the handover of {host.name} failed")
     repaired_until = time.monotonic() - EXIT_DELAY if host is vms[1].host else 0
     if count_matched_packets() == 0:
         raise SetupError("the underlay dropped no frame")
-    fleet.set_underlay_rules()
+    fleet.underlay.set_rules()
     time.sleep(2)
-    fleet.set_underlay_rules(f"{TUNNEL_MATCH} @th,74,6 != 0 counter",
+    fleet.underlay.set_rules(f"{TUNNEL_MATCH} @th,74,6 != 0 counter",
                              f"{TUNNEL_MATCH} @th,120,8 != 0 counter")
     time.sleep(1)
     counts = stream.finish_stream()
@@ -60,7 +63,7 @@ def replace_host(fleet, vms, host, build):
 
 
 def test_upgrade(fleet, is_control):
-    vms = fleet.add_vm(fleet.add_host()), fleet.add_vm(fleet.add_host())
+    vms = fleet.add_vm(fleet.add_next_host()), fleet.add_vm(fleet.add_next_host())
     fleet.start_fleet()
     delay_replies(REPLY_DELAY)
     problems = []
@@ -73,4 +76,4 @@ def test_upgrade(fleet, is_control):
     return bool(problems), "; ".join(problems) or "no handover lost or repeated a frame"
 
 
-run_test(test_upgrade)
+run_scenario(test_upgrade, CoreFleet)
