@@ -7,7 +7,8 @@ The underlay neither drops nor repeats a packet. With --control, the hosts use G
 import threading
 import time
 
-from adoption_fleet import SetupError, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import SetupError, run_scenario, wait_for_delivery
 from delay_line import DelayLine
 
 DETOUR_DELAY_S = 0.3
@@ -37,4 +38,4 @@ def check_detours(fleet, is_control):
     return repeated_count > 0, f"{repeated_count} of {DETOUR_COUNT} frames arrived twice"
 
 
-run_scenario(check_detours)
+run_scenario(check_detours, AdoptionFleet)

@@ -8,7 +8,8 @@ import os
 import struct
 import time
 
-from adoption_fleet import SetupError, parse_mac, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import SetupError, parse_mac, run_scenario, wait_for_delivery
 from delay_line import DelayLine
 
 FRAME_COUNT = 100
@@ -50,4 +51,4 @@ def check_loss(fleet, is_control):
     return delivered_count != FRAME_COUNT, f"{delivered_count} of {FRAME_COUNT} frames arrived"
 
 
-run_scenario(check_loss)
+run_scenario(check_loss, AdoptionFleet)

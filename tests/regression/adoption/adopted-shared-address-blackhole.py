@@ -9,12 +9,8 @@ sends nothing.
 
 import time
 
-from adoption_fleet import (
-    format_network,
-    format_vm,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, format_network, format_vm
+from harness import run_scenario, wait_for_delivery
 
 SHARED_MACS = ("00:00:5e:00:01:01", "00:00:5e:00:01:02")
 FRAME_COUNT = 100
@@ -36,7 +32,7 @@ def check_shared_addresses(fleet, is_control):
     guests = fleet.create_guests(1, 1, 1, 2, 3, 3)
     first, local_second, local_other, client, remote_second, remote_other = guests
     extra_macs = {first: SHARED_MACS, local_second: SHARED_MACS[:1], remote_second: SHARED_MACS[1:]}
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100),
         *(
             format_vm(guest.port, guest, f"extra_macs = {list(extra_macs.get(guest, ()))}")
@@ -63,4 +59,4 @@ def check_shared_addresses(fleet, is_control):
     )
 
 
-run_scenario(check_shared_addresses)
+run_scenario(check_shared_addresses, AdoptionFleet)

@@ -6,25 +6,18 @@ With --control, the state directory is intact.
 
 import shutil
 
-from adoption_fleet import (
-    TapGuest,
-    count_delivered,
-    format_network,
-    format_vm,
-    poll_until,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, poll_until, run_scenario, wait_for_delivery
 
 
 def check_reboot(fleet, is_control):
     first, second = fleet.create_hosts(2)
     for host in fleet.hosts:
-        host.create_network(100)
+        host.create_bridge(100)
     local = TapGuest(first, 100, "52:54:00:00:00:01", "vnet0")
     denied = TapGuest(first, 100, "52:54:00:00:00:03", "vnet1")
     remote = TapGuest(second, 100, "52:54:00:00:00:02", "vnet0")
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100, 'rules = [{ source_tag = 9, action = "deny" }]'),
         format_vm("local", local),
         format_vm("denied", denied, "tags = [9]"),
@@ -38,7 +31,7 @@ def check_reboot(fleet, is_control):
     first.reboot_kernel()
     if not is_control:
         shutil.rmtree(first.state_directory)
-    first.create_network(100)
+    first.create_bridge(100)
     first.start_daemon()
     local, denied = (TapGuest(first, 100, guest.mac, guest.port) for guest in (local, denied))
     stage_result = fleet.run_overlayctl(
@@ -60,4 +53,4 @@ def check_reboot(fleet, is_control):
     )
 
 
-run_scenario(check_reboot)
+run_scenario(check_reboot, AdoptionFleet)

@@ -7,8 +7,8 @@ agent was killed. With --control, the agent is not killed.
 
 import threading
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, poll_until, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, count_delivered, poll_until, run_scenario, wait_for_delivery
 from agents import list_awaited_hosts, list_destinations, start_agent
 
 FLOOD_MAC = "00:00:00:00:00:00"
@@ -89,4 +89,4 @@ def check_moves(fleet, is_control):
     return bool(problems), "; ".join(problems) or "both moves kept every frame"
 
 
-run_scenario(check_moves)
+run_scenario(check_moves, AdoptionFleet)

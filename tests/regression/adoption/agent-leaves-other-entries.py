@@ -6,8 +6,8 @@ VNI 100 only floods, VNI 101 has permanent entries as from Neutron's l2populatio
 stays as it is. With --control, no agent runs.
 """
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, format_network, format_vm,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario
 from agents import start_agent
 
 ENTRY_FLAGS = {100: None, 101: "permanent", 102: "dynamic extern_learn"}
@@ -25,7 +25,7 @@ def check_migrations(fleet, is_control):
     first, second, third = fleet.create_hosts(3)
     for vni in ENTRY_FLAGS:
         for host in fleet.hosts:
-            host.create_network(vni, "nolearning")
+            host.create_bridge(vni, "nolearning")
             for peer in set(fleet.hosts) - {host}:
                 host.run_shell(f"bridge fdb append 00:00:00:00:00:00 dev vxlan{vni} "
                                f"dst {peer.address}")
@@ -38,8 +38,10 @@ def check_migrations(fleet, is_control):
                                   for index, host in enumerate(fleet.hosts))
     guests = clients + movers + neighbors
     write_entries(fleet, guests)
-    fleet.apply_inventory(*map(format_network, ENTRY_FLAGS),
-                          *(format_vm(guest.port, guest) for guest in guests), runs_sync=False)
+    fleet.apply_entries(
+        *map(format_network, ENTRY_FLAGS), *(format_vm(guest.port, guest) for guest in guests),
+        runs_sync=False,
+    )
     for host in () if is_control else fleet.hosts:
         start_agent(fleet, host)
 
@@ -57,4 +59,4 @@ def check_migrations(fleet, is_control):
     return counts != [[20] * 3] * 3, f"of 20 frames in each direction and network, {counts} arrived"
 
 
-run_scenario(check_migrations)
+run_scenario(check_migrations, AdoptionFleet)

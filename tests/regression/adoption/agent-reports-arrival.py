@@ -5,7 +5,8 @@ The VM moves from the adopted h1 to h3, whose agent reports the arrival. Its cli
 adopted h2, and h3. With --control, h1 is unmanaged too.
 """
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
 from agents import start_agent
 
 
@@ -36,4 +37,4 @@ def check_migration(fleet, is_control):
         f"{counts} after it")
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

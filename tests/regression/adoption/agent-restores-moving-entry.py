@@ -5,8 +5,8 @@ The VM moves from h1 to h2. The entry for it on the `nolearning` h3 is deleted b
 With --control, it stays.
 """
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, poll_until, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, count_delivered, poll_until, run_scenario, wait_for_delivery
 from agents import list_destinations, start_agent
 
 
@@ -31,4 +31,4 @@ def check_unicast(fleet, is_control):
         f"the entry is present: {is_restored}; the frame arrived {count} times")
 
 
-run_scenario(check_unicast)
+run_scenario(check_unicast, AdoptionFleet)

@@ -5,8 +5,8 @@ The VM moves cold from h1 to h2. The `nolearning` h3 has `extern_learn` entries,
 the agent must leave alone. With --control, they change at once.
 """
 
-from adoption_fleet import (TapGuest, count_delivered, format_network, format_vm, poll_until,
-                            run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, poll_until, run_scenario, wait_for_delivery
 from agents import list_awaited_hosts, list_destinations, start_agent
 
 # Exceeds the packet lifetime that follows an acknowledgement.
@@ -25,8 +25,7 @@ def check_move(fleet, is_control):
 
     kernel_host.run_shell("ip link set vxlan100 type vxlan nolearning")
     announce_host(old_host)
-    fleet.apply_inventory(format_network(100), format_vm("mover", mover),
-                          format_vm("client", client))
+    fleet.apply_entries(format_network(100), format_vm("mover", mover), format_vm("client", client))
     fleet.adopt_hosts(old_host, new_host)
     start_agent(fleet, kernel_host)
     wait_for_delivery(client, mover)
@@ -48,4 +47,4 @@ def check_move(fleet, is_control):
         f"[relayed while awaited,] acknowledged after the change, delivered: {observations}")
 
 
-run_scenario(check_move)
+run_scenario(check_move, AdoptionFleet)

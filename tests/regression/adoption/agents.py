@@ -2,7 +2,7 @@
 
 import json
 
-from adoption_fleet import BIN_DIRECTORY, wait_until
+from harness import BIN_DIRECTORY, wait_until
 
 
 def get_status(fleet):
@@ -12,6 +12,7 @@ def get_status(fleet):
 def start_agent(fleet, host):
     """It has only the host's own credentials, and checks its entries too rarely to matter."""
     process = host.start_process(
+        "command",
         BIN_DIRECTORY / "overlay-adopt", "sync", "--host", host.name, "--interval", 600,
         "--credentials", fleet.directory / "credentials" / "hosts" / host.name)
 

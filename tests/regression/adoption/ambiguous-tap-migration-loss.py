@@ -6,7 +6,8 @@ Neither has the VM's fe address. With --control, the guest's has it.
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, FirewalledGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, FirewalledGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 
 def check_migration(fleet, is_control):
@@ -31,4 +32,4 @@ def check_migration(fleet, is_control):
     return numbers != [1], f"{len(numbers)} of 1 frames arrived; h1's error: {error!r}"
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

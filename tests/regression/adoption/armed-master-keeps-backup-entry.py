@@ -8,8 +8,8 @@ address over while its move to h2 is armed. The rules deny its advertisements to
 
 import time
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, format_network, format_vm,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario
 
 SHARED_MAC = "00:00:5e:00:01:01"
 
@@ -19,7 +19,7 @@ def check_failover(fleet, is_control):
     keys = f'extra_macs = ["{SHARED_MAC}"]'
     host = client.host
     rules = 'rules = [{ source_tag = 2, destination_tag = 1, action = "deny" }]'
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100, rules), format_vm("second", second, f"tags = [2]\n{keys}"),
         format_vm("first", first, f"tags = [1]\n{keys}"), format_vm("client", client, "tags = [1]"))
     fleet.adopt_hosts(*fleet.hosts)
@@ -42,4 +42,4 @@ def check_failover(fleet, is_control):
     return count != 20, f"{count} of 20 frames for the shared address reached its new master"
 
 
-run_scenario(check_failover)
+run_scenario(check_failover, AdoptionFleet)

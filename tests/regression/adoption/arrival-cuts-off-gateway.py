@@ -7,23 +7,15 @@ third host sends to that machine. With --control, the broadcast precedes the dow
 
 import time
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    SetupError,
-    TapGuest,
-    count_delivered,
-    format_network,
-    format_vm,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, SetupError, count_delivered, run_scenario, wait_for_delivery
 
 FOREIGN_MAC = "0a:00:00:00:00:77"
 
 
 def check_migration(fleet, is_control):
     gateway, mover, client = fleet.create_guests(1, 2, 3)
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100),
         format_vm("gateway", gateway, "is_gateway = true"),
         format_vm("mover", mover),
@@ -52,4 +44,4 @@ def check_migration(fleet, is_control):
     )
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -13,7 +13,8 @@ import struct
 import time
 from pathlib import Path
 
-from adoption_fleet import SetupError, enter_namespace, parse_mac, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import SetupError, enter_namespace, parse_mac, run_scenario, wait_for_delivery
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 WAIT_ALL = 0x40000000
@@ -74,4 +75,4 @@ def check_delay(fleet, is_control):
     return delay_s > MAX_DELAY_S, f"a frame from h2 waited {1000 * delay_s:.0f} ms"
 
 
-run_scenario(check_delay)
+run_scenario(check_delay, AdoptionFleet)

@@ -7,14 +7,8 @@ With --control, the restart ends before the announcements.
 import signal
 import time
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    TapGuest,
-    count_delivered,
-    poll_until,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, count_delivered, poll_until, run_scenario, wait_for_delivery
 
 # The intervals of QEMU's five RARP frames.
 ANNOUNCEMENT_DELAYS_S = (0, 0.05, 0.15, 0.25, 0.35)
@@ -54,4 +48,4 @@ def check_arrival(fleet, is_control):
     )
 
 
-run_scenario(check_arrival)
+run_scenario(check_arrival, AdoptionFleet)

@@ -7,14 +7,8 @@ classifier yet. With --control, neither happens.
 
 import signal
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    TapGuest,
-    count_delivered,
-    poll_until,
-    run_scenario,
-    wait_until,
-)
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, count_delivered, poll_until, run_scenario, wait_until
 
 
 def check_arrivals(fleet, is_control):
@@ -47,4 +41,4 @@ def check_arrivals(fleet, is_control):
     return False, "the guest is reachable after both moves"
 
 
-run_scenario(check_arrivals)
+run_scenario(check_arrivals, AdoptionFleet)

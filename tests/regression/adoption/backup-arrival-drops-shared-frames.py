@@ -7,14 +7,8 @@ The master announces the shared address once a second, and the backup never send
 
 import time
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    TapGuest,
-    format_network,
-    format_vm,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 SHARED_MAC = "00:00:5e:00:01:01"
 FRAME_COUNT = 400
@@ -25,7 +19,7 @@ ARRIVAL_FRAME_NUMBER = 40
 def check_migration(fleet, is_control):
     client, master, backup = fleet.create_guests(1, 2, 3)
     shared_keys = f'extra_macs = ["{SHARED_MAC}"]'
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100),
         format_vm("client", client),
         format_vm("master", master, shared_keys),
@@ -56,4 +50,4 @@ def check_migration(fleet, is_control):
     )
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -7,7 +7,8 @@ With a zone for each bridge it must proceed, and the tenants' fragments must sta
 
 import time
 
-from adoption_fleet import TapGuest, format_network, format_vm, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import run_scenario
 from debian_kernel import run_on_debian_kernel
 from tenant_fragments import TEXT_COUNT, TEXTS, send_fragment
 
@@ -26,10 +27,12 @@ ZONES = """table bridge zones {
 def check_isolation(fleet, is_control):
     first_pair = fleet.create_guests(1, 1)
     host = first_pair[0].host
-    host.create_network(200)
+    host.create_bridge(200)
     pairs = (first_pair, [TapGuest(host, 200, guest.mac, f"{guest.port}b") for guest in first_pair])
-    fleet.apply_inventory(format_network(100), format_network(200),
-                          *(format_vm(guest.port, guest) for pair in pairs for guest in pair))
+    fleet.apply_entries(
+        format_network(100), format_network(200),
+        *(format_vm(guest.port, guest) for pair in pairs for guest in pair),
+    )
     host.run_command("nft", "-f", "-", input_text=FIREWALL)
     host.start_daemon()
     if not is_control:
@@ -47,4 +50,4 @@ def check_isolation(fleet, is_control):
 
 
 run_on_debian_kernel("nf_conntrack_bridge")
-run_scenario(check_isolation)
+run_scenario(check_isolation, AdoptionFleet)

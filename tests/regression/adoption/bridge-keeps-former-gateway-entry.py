@@ -7,8 +7,8 @@ gateway has sent from the address. With --control, it has not.
 
 import time
 
-from adoption_fleet import (count_delivered, format_network, format_vm, run_scenario,
-                            wait_for_delivery, wait_until)
+from adoption_setup import AdoptionFleet, format_network, format_vm
+from harness import count_delivered, run_scenario, wait_for_delivery, wait_until
 
 UNLISTED_MAC = "02:aa:aa:aa:aa:aa"
 FRAME_COUNT = 20
@@ -23,7 +23,7 @@ def format_entries(guests, gateway):
 def check_gateway_change(fleet, is_control):
     guests = fleet.create_guests(1, 1, 1, 2)
     first, second, local_client, remote_client = guests
-    fleet.apply_inventory(*format_entries(guests, first))
+    fleet.apply_entries(*format_entries(guests, first))
     fleet.adopt_hosts(*fleet.hosts)
     wait_for_delivery(remote_client, first)
     if not is_control:
@@ -44,4 +44,4 @@ def check_gateway_change(fleet, is_control):
         f"h1 has error {fleet.hosts[0].get_status()['error']!r}")
 
 
-run_scenario(check_gateway_change)
+run_scenario(check_gateway_change, AdoptionFleet)

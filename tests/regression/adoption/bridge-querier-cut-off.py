@@ -7,8 +7,8 @@ The bridges' timers are shortened from about 260 s to 5 s. With --control, no ho
 import socket
 import time
 
-from adoption_fleet import (LinuxGuest, SetupError, enter_namespace, format_network, format_vm,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, LinuxGuest, format_network, format_vm
+from harness import SetupError, enter_namespace, run_scenario
 
 GROUP = ("239.5.5.5", 9999)
 BRIDGE_OPTIONS = ("mcast_querier 1 mcast_query_interval 200 mcast_startup_query_interval 100 "
@@ -50,9 +50,9 @@ def measure_delivery(first, second):
 def check_multicast(fleet, is_control):
     guests = []
     for index, host in enumerate(fleet.create_hosts(2), 1):
-        host.create_network(100, bridge_options=BRIDGE_OPTIONS)
+        host.create_bridge(100, bridge_options=BRIDGE_OPTIONS)
         guests.append(LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index))
-    fleet.apply_inventory(format_network(100), *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(format_network(100), *(format_vm(guest.port, guest) for guest in guests))
     time.sleep(EXPIRY_S)
     if (result := measure_delivery(*guests)) != (40, True):
         raise SetupError(f"kernel VXLAN gave {result}, expected (40, True)")
@@ -69,4 +69,4 @@ def check_multicast(fleet, is_control):
         f"{'works' if has_ipv6 else 'fails'}")
 
 
-run_scenario(check_multicast)
+run_scenario(check_multicast, AdoptionFleet)

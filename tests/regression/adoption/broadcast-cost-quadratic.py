@@ -6,7 +6,8 @@ With --control, their host keeps kernel VXLAN.
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 GUEST_COUNT = 200
 BROADCAST_COUNT = 500
@@ -31,4 +32,4 @@ def check_broadcasts(fleet, is_control):
         f"broadcasts; drop_overload is {drop_count}")
 
 
-run_scenario(check_broadcasts)
+run_scenario(check_broadcasts, AdoptionFleet)

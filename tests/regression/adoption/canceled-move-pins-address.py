@@ -7,8 +7,8 @@ address too, and takes it over. With --control, there is no move.
 
 import time
 
-from adoption_fleet import (BROADCAST_MAC, count_delivered, format_network, format_vm,
-                            run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
 
 SHARED_MAC = "00:00:5e:00:01:01"
 EXTRA_MACS = f'extra_macs = ["{SHARED_MAC}"]'
@@ -16,8 +16,10 @@ EXTRA_MACS = f'extra_macs = ["{SHARED_MAC}"]'
 
 def check_failover(fleet, is_control):
     master, backup, client = fleet.create_guests(1, 2, 2)
-    fleet.apply_inventory(format_network(100), format_vm("master", master, EXTRA_MACS),
-                          format_vm("backup", backup), format_vm("client", client))
+    fleet.apply_entries(
+        format_network(100), format_vm("master", master, EXTRA_MACS), format_vm("backup", backup),
+        format_vm("client", client),
+    )
     fleet.adopt_hosts(*fleet.hosts)
     if not is_control:
         fleet.run_overlayctl("vm", "move", "master", "h2", "--wait")
@@ -37,4 +39,4 @@ def check_failover(fleet, is_control):
     return count != 20, f"the new owner got {count} of 20 frames; entries: {entries.splitlines()}"
 
 
-run_scenario(check_failover)
+run_scenario(check_failover, AdoptionFleet)

@@ -8,7 +8,8 @@ import os
 import struct
 import time
 
-from adoption_fleet import BROADCAST_MAC, parse_mac, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import BROADCAST_MAC, parse_mac, run_scenario, wait_for_delivery
 
 DATAGRAM_COUNT = 1000
 DATAGRAMS_PER_BURST = 20
@@ -67,4 +68,4 @@ def check_bursts(fleet, is_control):
     )
 
 
-run_scenario(check_bursts)
+run_scenario(check_bursts, AdoptionFleet)

@@ -8,7 +8,8 @@ that class. With --control, the datagrams need no fragments.
 import os
 import socket
 
-from adoption_fleet import LinuxGuest, SetupError, enter_namespace, run_scenario
+from adoption_setup import AdoptionFleet, LinuxGuest
+from harness import SetupError, enter_namespace, run_scenario
 
 CLASSES = ("1:10", "8:1", "10:1", "20:1", "30:1", "99:1", "100:1", "180:1", "1000:1", "8001:1")
 FIREWALL = """add table bridge shaper
@@ -42,7 +43,7 @@ def is_delivered(sender, receiver, family, address, size):
 
 def check_classes(fleet, is_control):
     [host] = fleet.create_hosts(1)
-    host.create_network(100)
+    host.create_bridge(100)
     sender, receiver = (LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index)
                         for index in (1, 2))
     fleet.apply_guests(sender, receiver)
@@ -67,4 +68,4 @@ def check_classes(fleet, is_control):
     return bool(failed_classes), f"classes that changed on the adopted host: {failed_classes}"
 
 
-run_scenario(check_classes)
+run_scenario(check_classes, AdoptionFleet)

@@ -10,15 +10,8 @@ import socket
 import struct
 import time
 
-from adoption_fleet import (
-    SetupError,
-    TapGuest,
-    format_network,
-    format_vm,
-    parse_mac,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import SetupError, parse_mac, run_scenario, wait_for_delivery
 
 DATAGRAM_COUNT = 20
 DATAGRAM_SIZE = 3000
@@ -70,7 +63,7 @@ def count_fragments(sender, receiver, is_multicast=False):
 def check_fragments(fleet, is_control):
     first, second, third = fleet.create_hosts(3)
     for host in fleet.hosts:
-        host.create_network(100)
+        host.create_bridge(100)
     # 1 is the default once the br_netfilter module is loaded. The rule drops nothing.
     first.run_shell("sysctl -w net.bridge.bridge-nf-call-ip6tables=1")
     if not is_control:
@@ -84,7 +77,7 @@ def check_fragments(fleet, is_control):
         for index, host in enumerate((first, first, second, third), 1)
     ]
     sender, neighbor, remote, multicast_sender = guests
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100, 'rules = [{ destination_tag = 9, action = "deny" }]'),
         *(format_vm(guest.port, guest) for guest in guests),
     )
@@ -118,4 +111,4 @@ def check_fragments(fleet, is_control):
     )
 
 
-run_scenario(check_fragments)
+run_scenario(check_fragments, AdoptionFleet)

@@ -9,7 +9,8 @@ after the take-over and after the hand-back. With --control, the replies need no
 import os
 import socket
 
-from adoption_fleet import LinuxGuest, SetupError, enter_namespace, run_scenario
+from adoption_setup import AdoptionFleet, LinuxGuest
+from harness import SetupError, enter_namespace, run_scenario
 
 FIREWALL = """table inet firewall {
   chain raw { type filter hook prerouting priority raw; iifname "br100" ct zone set 4097; }
@@ -47,7 +48,7 @@ def is_reply_delivered(flow, size):
 def check_tracking(fleet, is_control):
     hosts = fleet.create_hosts(2)
     for host in hosts:
-        host.create_network(100)
+        host.create_bridge(100)
     client, server = (LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index)
                       for index, host in enumerate(hosts, 1))
     fleet.apply_guests(client, server)
@@ -72,4 +73,4 @@ def check_tracking(fleet, is_control):
     return any(failures.values()), f"flows that lost their reply after each command: {failures}"
 
 
-run_scenario(check_tracking)
+run_scenario(check_tracking, AdoptionFleet)

@@ -10,8 +10,8 @@ import os
 import signal
 import struct
 
-from adoption_fleet import (TapGuest, format_network, format_vm, parse_mac, poll_until,
-                            run_scenario, wait_until)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import parse_mac, poll_until, run_scenario, wait_until
 from device_keeper import get_keeper_pid, wait_for_mirror
 from tenant_fragments import PAYLOAD_SIZE, TEXT_COUNT, TEXTS, send_fragment
 
@@ -33,10 +33,12 @@ def send_ipv6_fragment(sender, receiver, identification, is_first, text):
 def check_isolation(fleet, is_control):
     first_pair = fleet.create_guests(1, 1)
     host = first_pair[0].host
-    host.create_network(200)
+    host.create_bridge(200)
     pairs = (first_pair, [TapGuest(host, 200, guest.mac, f"{guest.port}b") for guest in first_pair])
-    fleet.apply_inventory(format_network(100), format_network(200),
-                          *(format_vm(guest.port, guest) for pair in pairs for guest in pair))
+    fleet.apply_entries(
+        format_network(100), format_network(200),
+        *(format_vm(guest.port, guest) for pair in pairs for guest in pair),
+    )
     host.run_shell("sysctl -qw net.bridge.bridge-nf-call-iptables=1 "
                    "net.bridge.bridge-nf-call-ip6tables=1")
     host.run_command("nft", "-f", "-", input_text=FIREWALL)
@@ -80,4 +82,4 @@ def check_isolation(fleet, is_control):
     return bool(failures), f"wrong deliveries: {failures}"
 
 
-run_scenario(check_isolation)
+run_scenario(check_isolation, AdoptionFleet)

@@ -9,7 +9,8 @@ import os
 import struct
 import time
 
-from adoption_fleet import TapGuest, parse_mac, poll_until, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import parse_mac, poll_until, run_scenario, wait_for_delivery
 
 DATAGRAM_COUNT = 1000
 ARRIVAL_DATAGRAM_NUMBER = 200
@@ -73,4 +74,4 @@ def check_migration(fleet, is_control):
     )
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

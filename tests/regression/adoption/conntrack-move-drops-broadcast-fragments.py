@@ -8,15 +8,9 @@ import os
 import struct
 import time
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    TapGuest,
-    parse_mac,
-    poll_until,
-    run_command,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import (BROADCAST_MAC, parse_mac, poll_until, run_command, run_scenario,
+                     wait_for_delivery)
 
 DATAGRAM_COUNT = 500
 ARRIVAL_DATAGRAM_NUMBER = 200
@@ -52,7 +46,7 @@ def check_migration(fleet, is_control):
     fleet.apply_guests(mover, remote_peer, *receivers)
     fleet.adopt_hosts(*fleet.hosts)
     # As on a physical link, the packets of one batch arrive one after the other.
-    run_command(*"tc qdisc add dev to-h3 root tbf rate 100mbit burst 1700 limit 4m".split())
+    run_command(*"tc qdisc add dev h3-eth0 root tbf rate 100mbit burst 1700 limit 4m".split())
     wait_for_delivery(mover, receivers[0])
     fleet.run_overlayctl("vm", "move", mover.port, remote_peer.host.name, "--wait")
     arrived = TapGuest(remote_peer.host, 100, mover.mac, "vnet9")
@@ -75,4 +69,4 @@ def check_migration(fleet, is_control):
     )
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -6,7 +6,8 @@ With --control, overlayd is not killed.
 
 import signal
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, poll_until, run_scenario, wait_until
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, poll_until, run_scenario, wait_until
 
 
 def check_rate(fleet, is_control):
@@ -36,4 +37,4 @@ def check_rate(fleet, is_control):
     return not poll_until(lambda: get_qdisc() == original, 20), f"the qdisc is {get_qdisc()!r}"
 
 
-run_scenario(check_rate)
+run_scenario(check_rate, AdoptionFleet)

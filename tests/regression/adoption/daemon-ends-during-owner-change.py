@@ -8,8 +8,9 @@ the owner, and the repeated command must succeed. With --control, there is no si
 
 import signal
 
-from adoption_fleet import (BIN_DIRECTORY, count_delivered, poll_until, run_scenario,
-                            wait_for_delivery, wait_until)
+from adoption_setup import AdoptionFleet
+from harness import (BIN_DIRECTORY, count_delivered, poll_until, run_scenario, wait_for_delivery,
+                     wait_until)
 
 FRAME_COUNT = 50
 OWNERS = {"take-over": "overlayd", "hand-back": "kernel"}
@@ -24,6 +25,7 @@ def find_fault(sender, receiver, command_name, signal_number):
     host = sender.host
     wait_for_delivery(sender, receiver)
     command = host.start_process(
+        "command",
         BIN_DIRECTORY / "overlay-adopt", command_name, "--host", host.name, "--runtime-directory",
         host.runtime_directory, "--path-delay-spread-us", 1_500_000)
     wait_until(lambda: count_delivered(sender, receiver, 1) == 0
@@ -31,8 +33,7 @@ def find_fault(sender, receiver, command_name, signal_number):
                "the frames are held")
     for number in range(FRAME_COUNT):
         sender.send_frame(receiver.mac, number)
-    if signal_number:
-        host.stop_daemon(signal_number)
+    exit_status = host.stop_daemon(signal_number) if signal_number else None
     command.wait(60)
     numbers = []
 
@@ -42,8 +43,8 @@ def find_fault(sender, receiver, command_name, signal_number):
 
     if signal_number != signal.SIGKILL and not poll_until(has_all_frames, 5):
         return f"{len(numbers)} of {FRAME_COUNT} held frames arrived"
-    if signal_number == signal.SIGTERM and host.daemon.returncode != 0:
-        return f"overlayd exited {host.daemon.returncode}"
+    if signal_number == signal.SIGTERM and exit_status != 0:
+        return f"overlayd exited {exit_status}"
     if command_name == "hand-back" and not is_forwarding(sender, receiver):
         return "the kernel does not forward"
     if signal_number:
@@ -68,4 +69,4 @@ def check_signals(fleet, is_control):
     return False, "the host recovered from each signal, and SIGTERM lost no held frame"
 
 
-run_scenario(check_signals)
+run_scenario(check_signals, AdoptionFleet)

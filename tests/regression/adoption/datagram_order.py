@@ -4,7 +4,7 @@ import os
 import struct
 import time
 
-from adoption_fleet import SetupError, parse_mac, poll_until, wait_for_delivery
+from harness import SetupError, parse_mac, poll_until, wait_for_delivery
 from delay_line import DelayLine, get_source_port, is_tenant_packet
 
 FLOW_COUNT = 16

@@ -1,11 +1,8 @@
 """Runs the calling script on Debian's cloud kernel, for modules that this kernel lacks."""
 
-import importlib
 import sys
-from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[2]))
-qemu = importlib.import_module("harness.debian_kernel")
+from harness import debian_kernel as qemu
 
 
 def run_on_debian_kernel(*modules):

@@ -8,7 +8,7 @@ import struct
 import threading
 import time
 
-from adoption_fleet import IFF_TAP_NO_PI, TUNSETIFF, run_command
+from harness import IFF_TAP_NO_PI, TUNSETIFF, run_command
 
 
 def get_protocol(packet):
@@ -44,14 +44,14 @@ class DelayLine:
         run_command(
             "sh", "-ec",
             f"ip link set {name} mtu 1600 txqueuelen 10000 up; "
-            f"tc qdisc add dev to-{source.name} ingress; "
-            f"tc filter add dev to-{source.name} ingress protocol ip u32 "
+            f"tc qdisc add dev {source.name}-eth0 ingress; "
+            f"tc filter add dev {source.name}-eth0 ingress protocol ip u32 "
             f"match ip dst {destination.address} action mirred egress redirect dev {name}")
 
     def bind_destination(self, destination):
         """Call it again after `destination` has rebooted."""
         self._socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0)
-        self._socket.bind((f"to-{destination.name}", 0))
+        self._socket.bind((f"{destination.name}-eth0", 0))
 
     def _read_packets(self):
         while True:

@@ -7,8 +7,8 @@ The rules let a client beside the local server send to both servers, and deny ev
 
 import time
 
-from adoption_fleet import (BROADCAST_MAC, SetupError, count_delivered, format_network, format_vm,
-                            run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, format_network, format_vm
+from harness import BROADCAST_MAC, SetupError, count_delivered, run_scenario, wait_for_delivery
 
 SHARED_MAC = "00:00:5e:00:01:01"
 RULES = 'default = "deny"\nrules = [{ source_tag = 1, destination_tag = 2, action = "allow" }]'
@@ -17,9 +17,11 @@ RULES = 'default = "deny"\nrules = [{ source_tag = 1, destination_tag = 2, actio
 def check_failback(fleet, is_control):
     client, local_server, remote_server = fleet.create_guests(1, 1, 2)
     server_keys = f'tags = [2]\nextra_macs = ["{SHARED_MAC}"]'
-    fleet.apply_inventory(format_network(100, RULES), format_vm("client", client, "tags = [1]"),
-                          format_vm("local-server", local_server, server_keys),
-                          format_vm("remote-server", remote_server, server_keys))
+    fleet.apply_entries(
+        format_network(100, RULES), format_vm("client", client, "tags = [1]"),
+        format_vm("local-server", local_server, server_keys),
+        format_vm("remote-server", remote_server, server_keys),
+    )
     fleet.adopt_hosts(*fleet.hosts)
     wait_for_delivery(client, remote_server)
 
@@ -36,4 +38,4 @@ def check_failback(fleet, is_control):
     return count != 20, f"after 3 announcements, the remote server got {count} of 20 frames"
 
 
-run_scenario(check_failback)
+run_scenario(check_failback, AdoptionFleet)

@@ -7,15 +7,8 @@ The rules let a client beside the old master send to both servers, and deny ever
 
 import time
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    SetupError,
-    count_delivered,
-    format_network,
-    format_vm,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, format_network, format_vm
+from harness import BROADCAST_MAC, SetupError, count_delivered, run_scenario, wait_for_delivery
 
 SHARED_MAC = "00:00:5e:00:01:01"
 
@@ -24,7 +17,7 @@ def check_failover(fleet, is_control):
     client, old_master, new_master, remote_client = fleet.create_guests(1, 1, 2, 3)
     server_keys = f'tags = [2]\nextra_macs = ["{SHARED_MAC}"]'
     source_key = "" if is_control else "source_tag = 1, "
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(
             100,
             f'default = "deny"\nrules = [{{ {source_key}destination_tag = 2, action = "allow" }}]',
@@ -51,4 +44,4 @@ def check_failover(fleet, is_control):
     )
 
 
-run_scenario(check_failover)
+run_scenario(check_failover, AdoptionFleet)

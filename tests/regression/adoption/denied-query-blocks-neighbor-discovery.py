@@ -8,8 +8,8 @@ All three guests are on one bridge with snooping, whose memberships expire after
 import socket
 import time
 
-from adoption_fleet import (LinuxGuest, enter_namespace, format_network, format_vm, run_scenario,
-                            wait_until)
+from adoption_setup import AdoptionFleet, LinuxGuest, format_network, format_vm
+from harness import enter_namespace, run_scenario, wait_until
 
 QUERY_COUNT = 8
 # MLDv1, with a maximum response time of 200 ms.
@@ -24,12 +24,14 @@ def open_socket(guest, *arguments):
 
 def check_neighbor_discovery(fleet, is_control):
     host, = fleet.create_hosts(1)
-    host.create_network(100, bridge_options="mcast_membership_interval 200")
+    host.create_bridge(100, bridge_options="mcast_membership_interval 200")
     querier, client, server = (LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}",
                                           index) for index in (1, 2, 3))
     rules = "" if is_control else 'rules = [{ source_tag = 9, action = "deny" }]'
-    fleet.apply_inventory(format_network(100, rules), format_vm("querier", querier, "tags = [9]"),
-                          format_vm("client", client), format_vm("server", server))
+    fleet.apply_entries(
+        format_network(100, rules), format_vm("querier", querier, "tags = [9]"),
+        format_vm("client", client), format_vm("server", server),
+    )
     fleet.adopt_hosts(host)
     wait_until(lambda: "fe80" in querier.run_shell("ip address show dev eth0 -tentative"),
                "the querier has a link-local address")
@@ -49,4 +51,4 @@ def check_neighbor_discovery(fleet, is_control):
     return False, "the server got the client's first datagram"
 
 
-run_scenario(check_neighbor_discovery)
+run_scenario(check_neighbor_discovery, AdoptionFleet)

@@ -10,8 +10,8 @@ import contextlib
 import socket
 import time
 
-from adoption_fleet import (LinuxGuest, SetupError, enter_namespace, format_network, format_vm,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, LinuxGuest, format_network, format_vm
+from harness import SetupError, enter_namespace, run_scenario
 
 GROUP = ("239.5.5.5", 9999)
 DATAGRAM_COUNT = 20
@@ -40,13 +40,14 @@ def count_datagrams(source, member):
 def check_multicast(fleet, is_control):
     guests = []
     for index, host in enumerate(fleet.create_hosts(2), 1):
-        host.create_network(100)
+        host.create_bridge(100)
         guests.append(LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index))
     rules = ('default = "allow"' if is_control else 'default = "deny"\n'
              'rules = [{ source_tag = 1, destination_tag = 2, action = "allow" }]')
-    fleet.apply_inventory(format_network(100, rules),
-                          format_vm("sender", guests[0], "tags = [1]"),
-                          format_vm("member", guests[1], "tags = [2]"))
+    fleet.apply_entries(
+        format_network(100, rules), format_vm("sender", guests[0], "tags = [1]"),
+        format_vm("member", guests[1], "tags = [2]"),
+    )
     fleet.adopt_hosts(*fleet.hosts)
     source, member = map(open_socket, guests)
     member.bind(GROUP)
@@ -67,4 +68,4 @@ def check_multicast(fleet, is_control):
         f"h1's error: {fleet.hosts[0].get_status().get('error')!r}")
 
 
-run_scenario(check_multicast)
+run_scenario(check_multicast, AdoptionFleet)

@@ -4,7 +4,8 @@
 import functools
 import importlib
 
-from adoption_fleet import run_scenario
+from adoption_setup import AdoptionFleet
+from harness import run_scenario
 
 check_delivery = importlib.import_module("dev-oversize-fragmentable").check_delivery
-run_scenario(functools.partial(check_delivery, has_filter=False))
+run_scenario(functools.partial(check_delivery, has_filter=False), AdoptionFleet)

@@ -4,13 +4,14 @@
 The bridge has a filter, so frames cannot bypass it. With --control, the device has no `dev`.
 """
 
-from adoption_fleet import LinuxGuest, run_scenario, wait_until
+from adoption_setup import AdoptionFleet, LinuxGuest
+from harness import run_scenario, wait_until
 
 
 def check_delivery(fleet, is_control, has_filter=True):
     guests = []
     for index, host in enumerate(fleet.create_hosts(2), 1):
-        host.create_network(100, "" if is_control else "dev eth0")
+        host.create_bridge(100, "" if is_control else "dev eth0")
         if has_filter:
             host.run_shell("nft 'add table bridge t; add chain bridge t c { type filter hook "
                            "forward priority 0; }; add rule bridge t c tcp dport 23 drop'")
@@ -43,4 +44,4 @@ def check_delivery(fleet, is_control, has_filter=True):
 
 
 if __name__ == "__main__":
-    run_scenario(check_delivery)
+    run_scenario(check_delivery, AdoptionFleet)

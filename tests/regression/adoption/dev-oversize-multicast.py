@@ -9,8 +9,8 @@ import os
 import struct
 import time
 
-from adoption_fleet import (TapGuest, format_network, format_vm, parse_mac, poll_until,
-                            run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import parse_mac, poll_until, run_scenario, wait_for_delivery
 
 SHARED_MAC = "00:00:5e:00:01:07"
 UNLISTED_MAC = "02:aa:aa:aa:aa:aa"
@@ -35,13 +35,14 @@ def is_signal_for(reply, frame):
 def check_signals(fleet, is_control):
     hosts = fleet.create_hosts(2)
     for host in hosts:
-        host.create_network(100, "" if is_control else "dev eth0")
+        host.create_bridge(100, "" if is_control else "dev eth0")
     sender, gateway, remote = (TapGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}")
                                for index, host in enumerate((hosts[0], *hosts), 1))
     shared = f'extra_macs = ["{SHARED_MAC}"]'
-    fleet.apply_inventory(format_network(100), format_vm("sender", sender, shared),
-                          format_vm("gateway", gateway, "is_gateway = true"),
-                          format_vm("remote", remote, shared))
+    fleet.apply_entries(
+        format_network(100), format_vm("sender", sender, shared),
+        format_vm("gateway", gateway, "is_gateway = true"), format_vm("remote", remote, shared),
+    )
     fleet.adopt_hosts(sender.host)
     for guest in (sender, gateway):
         guest.host.run_shell(f"ip link set {guest.port} mtu 9000")
@@ -71,4 +72,4 @@ def check_signals(fleet, is_control):
     return bool(failures), "; ".join(failures) or f"{len(cases)} cases passed"
 
 
-run_scenario(check_signals)
+run_scenario(check_signals, AdoptionFleet)

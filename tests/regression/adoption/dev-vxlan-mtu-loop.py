@@ -8,7 +8,8 @@ import os
 import time
 from pathlib import Path
 
-from adoption_fleet import TapGuest, format_network, format_vm, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import run_scenario, wait_for_delivery
 
 MEASUREMENT_S = 5
 
@@ -21,11 +22,10 @@ def get_cpu_seconds(process):
 def check_idle_host(fleet, is_control):
     first, second = fleet.create_hosts(2)
     for host in fleet.hosts:
-        host.create_network(100, "" if is_control else "dev eth0")
+        host.create_bridge(100, "" if is_control else "dev eth0")
     local = TapGuest(first, 100, "52:54:00:00:00:01", "vnet0")
     remote = TapGuest(second, 100, "52:54:00:00:00:02", "vnet0")
-    fleet.apply_inventory(format_network(100), format_vm("local", local),
-                          format_vm("remote", remote))
+    fleet.apply_entries(format_network(100), format_vm("local", local), format_vm("remote", remote))
     fleet.adopt_hosts(first)
     wait_for_delivery(local, remote)
     time.sleep(2)
@@ -41,4 +41,4 @@ def check_idle_host(fleet, is_control):
         f"{cpu_percent:.0f}% of a CPU for overlayd, whose error is {error!r}")
 
 
-run_scenario(check_idle_host)
+run_scenario(check_idle_host, AdoptionFleet)

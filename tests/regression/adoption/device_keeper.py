@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from adoption_fleet import wait_until
+from harness import wait_until
 
 
 def get_keeper_pid():

@@ -6,7 +6,8 @@ With --control, the same tbf qdisc is on the port itself.
 
 import time
 
-from adoption_fleet import SetupError, count_delivered, run_scenario
+from adoption_setup import AdoptionFleet
+from harness import SetupError, count_delivered, run_scenario
 
 SHAPER = "root tbf rate 100mbit burst 100k limit 1m"
 
@@ -29,4 +30,4 @@ def check_delivery(fleet, is_control):
         f"arrived; status: {' '.join(fleet.run_overlayctl('status').stdout.split())}")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

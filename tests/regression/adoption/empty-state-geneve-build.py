@@ -6,7 +6,8 @@ The host of a finalized fleet reboots into that build. With --control, the state
 
 import shutil
 
-from adoption_fleet import TapGuest, count_delivered, poll_until, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import count_delivered, poll_until, run_scenario
 
 ADOPTION_TIMEOUT_S = 20
 
@@ -24,7 +25,7 @@ def check_reboot(fleet, is_control):
         shutil.rmtree(host.state_directory)
     host.config_path.write_text(
         host.config_path.read_text().replace("vxlan_receive_port = 14789\n", ""))
-    host.create_network(100)
+    host.create_bridge(100)
     host.start_daemon(build="overlayd-geneve")
     local = TapGuest(host, 100, local.mac, local.port)
     is_served = poll_until(
@@ -34,4 +35,4 @@ def check_reboot(fleet, is_control):
         f"frames pass in both directions: {is_served}; h1's error: {host.get_status()['error']!r}")
 
 
-run_scenario(check_reboot)
+run_scenario(check_reboot, AdoptionFleet)

@@ -8,8 +8,8 @@ Its address is on a device without traffic, as on a routed host. It must forward
 import shutil
 import time
 
-from adoption_fleet import (TapGuest, count_delivered, poll_until, run_scenario, wait_for_delivery,
-                            wait_until)
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import count_delivered, poll_until, run_scenario, wait_for_delivery, wait_until
 
 ADOPTION_TIMEOUT_S = 20
 
@@ -35,7 +35,7 @@ def check_reboot(fleet, is_control):
     if not is_control:
         shutil.rmtree(host.state_directory)
     move_address(host)
-    host.create_network(100)
+    host.create_bridge(100)
     host.start_daemon()
     local = TapGuest(host, 100, local.mac, local.port)
     # The kernel forwards until overlayd has attached the classifier.
@@ -50,4 +50,4 @@ def check_reboot(fleet, is_control):
         f"adoption.json: {(host.state_directory / 'adoption.json').read_text()}")
 
 
-run_scenario(check_reboot)
+run_scenario(check_reboot, AdoptionFleet)

@@ -4,7 +4,8 @@ import socket
 import struct
 import time
 
-from adoption_fleet import ETHER_TYPE, SetupError, parse_mac, wait_for_delivery
+from adoption_setup import ETHER_TYPE
+from harness import SetupError, parse_mac, wait_for_delivery
 from delay_line import DelayLine
 
 FRAME_COUNT = 100
@@ -20,7 +21,7 @@ def check_flow(fleet, copy_counts, receiver_build=None, has_loss_repair=False):
     sender, receiver = fleet.create_guests(1, 2)
     remaining_counts = list(copy_counts)
     link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0)
-    link.bind((f"to-{receiver.host.name}", 0))
+    link.bind((f"{receiver.host.name}-eth0", 0))
     pattern = parse_mac(sender.mac) + ETHER_TYPE + struct.pack("!I", FAULTY_NUMBER)
 
     def get_delay_s(packet):

@@ -9,7 +9,8 @@ import os
 import signal
 import time
 
-from adoption_fleet import run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import run_scenario, wait_for_delivery
 
 FRAME_COUNT = 27000
 FRAMES_PER_SECOND = 60000
@@ -49,4 +50,4 @@ def check_delivery(fleet, is_control):
     return any(lost_counts), f"lost {lost_counts}; drop_receive_socket is {drop_count}"
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -7,7 +7,8 @@ restarts, and so gets a new TAP device, while overlayd is down. With --control, 
 
 import time
 
-from adoption_fleet import TapGuest, count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 GUEST_MAC = "52:54:00:00:00:07"
 FIREWALL_BRIDGE_NUMBER = 900
@@ -41,4 +42,4 @@ def check_delivery(fleet, is_control):
                                 "to it arrived")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

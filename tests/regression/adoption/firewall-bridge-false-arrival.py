@@ -7,13 +7,13 @@ stays on h1. With --control, the VM is no gateway.
 
 import time
 
-from adoption_fleet import (count_delivered, format_network, format_vm, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, format_network, format_vm
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 
 def check_armed_move(fleet, is_control):
     gateway, neighbor, client = fleet.create_guests(1, 2, 3)
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100), format_vm("gateway", gateway, "" if is_control else "is_gateway=true"),
         format_vm("neighbor", neighbor), format_vm("client", client))
     fleet.adopt_hosts(*fleet.hosts)
@@ -32,4 +32,4 @@ def check_armed_move(fleet, is_control):
         f"{counts[1]} of 20 left it; the move has {'finished' if has_finished else 'not finished'}")
 
 
-run_scenario(check_armed_move)
+run_scenario(check_armed_move, AdoptionFleet)

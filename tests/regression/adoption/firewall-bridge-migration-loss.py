@@ -6,8 +6,8 @@ That bridge has a second TAP device. With --control, the guest is on the adopted
 
 import time
 
-from adoption_fleet import (ARRIVAL_QUEUE_LENGTH, BROADCAST_MAC, FirewalledGuest, TapGuest,
-                            poll_until, run_scenario, wait_for_delivery)
+from adoption_setup import ARRIVAL_QUEUE_LENGTH, AdoptionFleet, FirewalledGuest, TapGuest
+from harness import BROADCAST_MAC, poll_until, run_scenario, wait_for_delivery
 
 GUEST_MAC = "52:54:00:00:00:07"
 # Exceeds a TAP device's default txqueuelen.
@@ -45,4 +45,4 @@ def check_migration(fleet, is_control):
         f"{len(numbers)} of {FRAME_COUNT} frames of the downtime arrived; h1's error: {error!r}")
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -7,7 +7,8 @@ the new ones hold 20 frames. With --control, there is no shaper.
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, FirewalledGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, FirewalledGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 300
 
@@ -36,4 +37,4 @@ def check_migration(fleet, is_control):
     return numbers != list(range(FRAME_COUNT)), f"{len(numbers)} of {FRAME_COUNT} frames arrived"
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -5,7 +5,8 @@ The filter passes only the tenant's subnet. After a refusal, it moves to the pri
 fragments must arrive. With --control, it has that priority from the start.
 """
 
-from adoption_fleet import SetupError, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import SetupError, run_scenario, wait_for_delivery
 from tenant_fragments import TEXT_COUNT, TEXTS, send_fragment
 
 FIREWALL = """add table ip firewall
@@ -44,4 +45,4 @@ def check_delivery(fleet, is_control):
     return count != 2, f"{count} of 2 fragments arrived after the take-over"
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

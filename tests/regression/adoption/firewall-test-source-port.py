@@ -4,7 +4,8 @@
 With --control, the rule accepts every source port.
 """
 
-from adoption_fleet import run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import run_scenario, wait_for_delivery
 
 
 def check_firewall(fleet, is_control):
@@ -26,4 +27,4 @@ def check_firewall(fleet, is_control):
     )
 
 
-run_scenario(check_firewall)
+run_scenario(check_firewall, AdoptionFleet)

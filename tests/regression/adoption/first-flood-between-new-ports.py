@@ -7,7 +7,8 @@ runs.
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, count_delivered, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, count_delivered, run_scenario
 
 LLDP_MAC = "01:80:c2:00:00:0e"
 
@@ -43,4 +44,4 @@ def check_isolation(fleet, is_control):
         f"leaked frames: {leaked_counts}; other bridges lost {lost_count} of 80")
 
 
-run_scenario(check_isolation)
+run_scenario(check_isolation, AdoptionFleet)

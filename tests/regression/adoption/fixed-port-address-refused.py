@@ -4,17 +4,18 @@
 With --control, the port has an address with another first byte.
 """
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, format_network, format_vm, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, run_scenario
 
 
 def check_port_address(fleet, is_control):
     (host,) = fleet.create_hosts(1)
-    host.create_network(100)
+    host.create_bridge(100)
     port_address = ("fa" if is_control else "fe") + ":ff:ff:ff:ff:ff"
     guest = TapGuest(host, 100, "52:54:00:00:00:01", "vnet1", port_address)
     guest.send_frame(BROADCAST_MAC, 0)
     results = [host.run_adopt("import", check=False)]
-    fleet.apply_inventory(format_network(100), format_vm("vm", guest, 'interface = "vnet1"'))
+    fleet.apply_entries(format_network(100), format_vm("vm", guest, 'interface = "vnet1"'))
     host.start_daemon()
     results.append(host.run_adopt("take-over", check=False))
     return any(result.returncode for result in results), "; ".join(
@@ -23,4 +24,4 @@ def check_port_address(fleet, is_control):
     )
 
 
-run_scenario(check_port_address)
+run_scenario(check_port_address, AdoptionFleet)

@@ -9,15 +9,16 @@ import os
 import signal
 from pathlib import Path
 
-from adoption_fleet import (TapGuest, count_delivered, format_network, format_vm, run_scenario,
-                            wait_until)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, run_scenario, wait_until
 
 
 def check_rules(fleet, is_control):
     sender, receiver = guests = fleet.create_guests(1, 1)
     host = sender.host
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'), *(format_vm(guest.port, guest) for guest in guests)
+    )
     fleet.adopt_hosts(host)
     wait_until(lambda: "overlayd-flush-marker" in host.run_shell("nft list tables"),
                "the device keeper has a backup")
@@ -34,4 +35,4 @@ def check_rules(fleet, is_control):
     return count != 0, f"a restarted guest got {count} of 20 denied frames"
 
 
-run_scenario(check_rules)
+run_scenario(check_rules, AdoptionFleet)

@@ -5,8 +5,8 @@ Two guests whose frames a rule denies restart while overlayd is down, after a fi
 hand-back must still remove the table. With --control, the firewall is not reloaded.
 """
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, format_network, format_vm,
-                            poll_until, run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, poll_until, run_scenario
 
 TIMEOUT_S = 10
 
@@ -18,8 +18,9 @@ def check_rules(fleet, is_control):
     def list_tables():
         return host.run_shell("nft list tables").splitlines()
 
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'), *(format_vm(guest.port, guest) for guest in guests)
+    )
     fleet.adopt_hosts(host)
     poll_until(lambda: "table bridge overlayd-flush-marker" in list_tables(), TIMEOUT_S)
     host.stop_daemon()
@@ -46,4 +47,4 @@ def check_rules(fleet, is_control):
     return count != 20, f"no denied frame passed, and {count} of 20 after the hand-back"
 
 
-run_scenario(check_rules)
+run_scenario(check_rules, AdoptionFleet)

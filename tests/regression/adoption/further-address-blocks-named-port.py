@@ -7,7 +7,8 @@ one frame before its port is identified. With --control, it sends none.
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, count_delivered, format_vm, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario
 
 FURTHER_MAC = "02:aa:00:00:00:01"
 
@@ -33,4 +34,4 @@ def check_delivery(fleet, is_control):
         f"error: {host.get_status().get('error')!r}")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -9,7 +9,8 @@ import shutil
 import time
 from pathlib import Path
 
-from adoption_fleet import BIN_DIRECTORY, SetupError, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BIN_DIRECTORY, SetupError, run_scenario, wait_for_delivery
 
 UNIT_PATH = Path(__file__).resolve().parents[3] / "packaging/systemd/overlay-gate.service"
 FRAME_COUNT = 50
@@ -25,7 +26,7 @@ def check_loss(fleet, is_control):
     if is_gate_enabled():
         raise SetupError("the gate is enabled before the take-over")
     for each_host in fleet.hosts:
-        each_host.create_network(100)
+        each_host.create_bridge(100)
     receiver = TapGuest(host, 100, "52:54:00:00:00:01", "vnet1")
     sender = TapGuest(peer, 100, "52:54:00:00:00:02", "vnet2")
     fleet.apply_guests(receiver, sender)
@@ -41,7 +42,7 @@ def check_loss(fleet, is_control):
     host.reboot_kernel()
     if is_gate_enabled():
         host.run_command(BIN_DIRECTORY / "overlayd", "--config", host.config_path, "gate")
-    host.create_network(100)
+    host.create_bridge(100)
     receiver = TapGuest(host, 100, receiver.mac, receiver.port)
     host.run_adopt("sync")
     for number in range(FRAME_COUNT):
@@ -53,4 +54,4 @@ def check_loss(fleet, is_control):
     return lost_count > 0, f"{lost_count} of {FRAME_COUNT} frames were lost"
 
 
-run_scenario(check_loss)
+run_scenario(check_loss, AdoptionFleet)

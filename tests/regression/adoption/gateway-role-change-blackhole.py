@@ -6,15 +6,8 @@ A machine behind the gateways has sent one broadcast before. With --control, it 
 
 import time
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    SetupError,
-    count_delivered,
-    format_network,
-    format_vm,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, format_network, format_vm
+from harness import BROADCAST_MAC, SetupError, count_delivered, run_scenario, wait_for_delivery
 
 FOREIGN_MAC = "0a:00:00:00:00:77"
 
@@ -28,7 +21,7 @@ def check_role_change(fleet, is_control):
             for guest in (old_gateway, new_gateway, client, local_client)
         ]
 
-    fleet.apply_inventory(*format_entries(old_gateway))
+    fleet.apply_entries(*format_entries(old_gateway))
     fleet.adopt_hosts(*fleet.hosts)
     for guest in (new_gateway, client, local_client):
         wait_for_delivery(old_gateway, guest)
@@ -55,4 +48,4 @@ def check_role_change(fleet, is_control):
     )
 
 
-run_scenario(check_role_change)
+run_scenario(check_role_change, AdoptionFleet)

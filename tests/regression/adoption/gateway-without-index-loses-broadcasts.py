@@ -6,8 +6,8 @@ The gateway has sent from 1,000 unlisted addresses within a minute. With --contr
 
 import time
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, format_network, format_vm, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 ROUND_COUNT = 600
 
@@ -18,8 +18,10 @@ def format_source(index):
 
 def check_migration(fleet, is_control):
     gateway, mover = fleet.create_guests(1, 2)
-    fleet.apply_inventory(format_network(100), format_vm("gateway", gateway, "is_gateway = true"),
-                          format_vm("mover", mover))
+    fleet.apply_entries(
+        format_network(100), format_vm("gateway", gateway, "is_gateway = true"),
+        format_vm("mover", mover),
+    )
     fleet.adopt_hosts(*fleet.hosts)
     wait_for_delivery(gateway, mover)
     address_count = 20 if is_control else 1000
@@ -46,4 +48,4 @@ def check_migration(fleet, is_control):
     return any(flow != list(range(ROUND_COUNT)) for flow in flows.values()), "; ".join(findings)
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -10,7 +10,8 @@ import os
 import struct
 import time
 
-from adoption_fleet import parse_mac, run_command, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import parse_mac, run_command, run_scenario, wait_for_delivery
 
 BURST_COUNT = 4
 BURST_SIZE = 6
@@ -38,7 +39,7 @@ def check_order(fleet, is_control):
     host = receiver.host
     fleet.apply_guests(sender, receiver)
     fleet.adopt_hosts(*fleet.hosts)
-    run_command("ethtool", "-K", f"to-{host.name}", "tso", "off", "tx-udp-segmentation", "off")
+    run_command("ethtool", "-K", f"{host.name}-eth0", "tso", "off", "tx-udp-segmentation", "off")
     if not is_control:
         # The timeout stands for the interrupt coalescing of a NIC.
         host.run_shell(
@@ -61,4 +62,4 @@ def check_order(fleet, is_control):
     return numbers != list(range(BURST_COUNT * BURST_SIZE)), f"the guest got segments {numbers}"
 
 
-run_scenario(check_order)
+run_scenario(check_order, AdoptionFleet)

@@ -9,7 +9,8 @@ import json
 import socket
 import time
 
-from adoption_fleet import LinuxGuest, SetupError, enter_namespace, run_command, run_scenario
+from adoption_setup import AdoptionFleet, LinuxGuest
+from harness import SetupError, enter_namespace, run_command, run_scenario
 
 SO_RCVBUFFORCE = 33
 UDP_SEGMENT = 103
@@ -43,12 +44,12 @@ def count_datagrams(sender, receiver):
 def check_scenario(fleet, is_control):
     guests = []
     for index, host in enumerate(fleet.create_hosts(2), 1):
-        host.create_network(100)
+        host.create_bridge(100)
         guests.append(LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index))
     sender, receiver = guests
     fleet.apply_guests(*guests)
     # The receiver must get single packets, as from a physical link.
-    run_command("ethtool", "-K", "to-h2", "tx", "off", "tso", "off", "tx-udp-segmentation", "off",
+    run_command("ethtool", "-K", "h2-eth0", "tx", "off", "tso", "off", "tx-udp-segmentation", "off",
                 "tx-udp_tnl-segmentation", "off", "tx-udp_tnl-csum-segmentation", "off")
     receiver.host.run_shell(f"ethtool -K eth0 gro on rx-gro-list {'off' if is_control else 'on'}")
     if (kernel_count := count_datagrams(sender, receiver)) != EXPECTED_COUNT:
@@ -64,4 +65,4 @@ def check_scenario(fleet, is_control):
         f"ovsegment0 dropped {link['stats64']['tx']['dropped']} packets")
 
 
-run_scenario(check_scenario)
+run_scenario(check_scenario, AdoptionFleet)

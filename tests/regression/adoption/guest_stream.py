@@ -4,7 +4,7 @@ import os
 import socket
 import threading
 
-from adoption_fleet import enter_namespace
+from harness import enter_namespace
 
 STREAM_SIZE = 4 << 20
 TIMEOUT_S = 20

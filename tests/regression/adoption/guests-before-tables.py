@@ -6,21 +6,14 @@ They must be blocked until it knows their rules. With --control, the controller 
 
 import signal
 
-from adoption_fleet import (
-    TapGuest,
-    count_delivered,
-    format_network,
-    format_vm,
-    poll_until,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, poll_until, run_scenario, wait_for_delivery
 
 
 def check_reboot(fleet, is_control):
     guests = fleet.create_guests(1, 1)
     (host,) = fleet.hosts
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100, 'rules = [{ source_tag = 9, action = "deny" }]'),
         format_vm("allowed", guests[0]),
         format_vm("denied", guests[1], "tags = [9]"),
@@ -34,7 +27,7 @@ def check_reboot(fleet, is_control):
             path.unlink()
     if not is_control:
         fleet.controller.send_signal(signal.SIGSTOP)
-    host.create_network(100)
+    host.create_bridge(100)
     allowed, denied = (TapGuest(host, 100, guest.mac, guest.port) for guest in guests)
     wait_for_delivery(denied, allowed)
     host.start_daemon(waits=False)
@@ -44,4 +37,4 @@ def check_reboot(fleet, is_control):
     return not is_blocked, f"the denied guest was {'' if is_blocked else 'not '}blocked"
 
 
-run_scenario(check_reboot)
+run_scenario(check_reboot, AdoptionFleet)

@@ -10,14 +10,8 @@ import socket
 import threading
 import time
 
-from adoption_fleet import (
-    CONTROLLER_ENDPOINT,
-    SetupError,
-    format_network,
-    format_vm,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import CONTROLLER_ENDPOINT, AdoptionFleet, format_network, format_vm
+from harness import SetupError, run_scenario, wait_for_delivery
 
 FURTHER_MACS = [f"00:00:5e:00:01:0{index}" for index in range(1, 9)]
 SEND_INTERVAL_S = 0.001
@@ -49,7 +43,7 @@ def start_delaying_proxy():
 
 def check_hand_back(fleet, is_control):
     client, router = fleet.create_guests(1, 2)
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100),
         format_vm("client", client),
         format_vm("router", router, f"extra_macs = {FURTHER_MACS}"),
@@ -90,4 +84,4 @@ def check_hand_back(fleet, is_control):
     )
 
 
-run_scenario(check_hand_back)
+run_scenario(check_hand_back, AdoptionFleet)

@@ -3,7 +3,8 @@
 
 import time
 
-from adoption_fleet import count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 
 def check_hand_back(fleet, is_control):
@@ -22,4 +23,4 @@ def check_hand_back(fleet, is_control):
         f"of 20 frames from a managed host and {counts[1]} of 20 from its own bridge")
 
 
-run_scenario(check_hand_back)
+run_scenario(check_hand_back, AdoptionFleet)

@@ -7,24 +7,23 @@ and `hand-back`.
 
 import time
 
-from adoption_fleet import (TapGuest, count_delivered, format_network, format_vm, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 
 def check_hand_back(fleet, is_control):
     first, second = fleet.create_hosts(2, uses_default_paths=True)
     for host in fleet.hosts:
-        host.create_network(100)
+        host.create_bridge(100)
     local = TapGuest(first, 100, "52:54:00:00:00:01", "vnet0")
     remote = TapGuest(second, 100, "52:54:00:00:00:02", "vnet0")
-    fleet.apply_inventory(format_network(100), format_vm("local", local),
-                          format_vm("remote", remote))
+    fleet.apply_entries(format_network(100), format_vm("local", local), format_vm("remote", remote))
     fleet.adopt_hosts(first, second)
     wait_for_delivery(remote, local)
 
     local.stop_guest()
     first.reboot_kernel()
-    first.create_network(100)
+    first.create_bridge(100)
     local = TapGuest(first, 100, local.mac, "vnet0")
     if is_control:
         first.start_daemon()
@@ -50,4 +49,4 @@ def check_hand_back(fleet, is_control):
         f"and {counts[1]} of 20 outbound frames are delivered")
 
 
-run_scenario(check_hand_back)
+run_scenario(check_hand_back, AdoptionFleet)

@@ -11,15 +11,8 @@ import socket
 import struct
 import time
 
-from adoption_fleet import (
-    SetupError,
-    TapGuest,
-    format_network,
-    format_vm,
-    parse_mac,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import SetupError, parse_mac, run_scenario, wait_for_delivery
 
 FURTHER_MAC = "00:00:5e:00:01:01"
 SOURCE_PORTS = range(10000, 20000)
@@ -53,10 +46,10 @@ def check_lane_ports(fleet, is_control):
     first, second = fleet.create_hosts(2)
     first.run_shell("sysctl -w net.ipv4.ip_local_port_range='1024 65535'")
     for host in fleet.hosts:
-        host.create_network(100)
+        host.create_bridge(100)
     router = TapGuest(first, 100, "52:54:00:00:00:01", "vnet1")
     client = TapGuest(second, 100, "52:54:00:00:00:02", "vnet2")
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100),
         format_vm("router", router, f'extra_macs = ["{FURTHER_MAC}"]'),
         format_vm("client", client),
@@ -82,4 +75,4 @@ def check_lane_ports(fleet, is_control):
     )
 
 
-run_scenario(check_lane_ports)
+run_scenario(check_lane_ports, AdoptionFleet)

@@ -9,8 +9,9 @@ import signal
 import sys
 import time
 
-from adoption_fleet import (BROADCAST_MAC, SetupError, TapGuest, poll_until, run_scenario,
-                            wait_for_delivery, wait_until)
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import (BROADCAST_MAC, SetupError, poll_until, run_scenario, wait_for_delivery,
+                     wait_until)
 
 FRAME_COUNT = 50
 MOVE_COUNT = 6
@@ -62,4 +63,4 @@ def check_migration(fleet, is_control):
     return False, f"every frame arrived in {MOVE_COUNT} moves"
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -7,8 +7,8 @@ The guest resumes on h2, whose overlayd then hands over. The port gets its `fe` 
 
 import time
 
-from adoption_fleet import (SetupError, TapGuest, format_network, format_vm, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import SetupError, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 50
 HOLD_TIMEOUT_S = 1
@@ -18,8 +18,10 @@ ATTEMPT_COUNT = 5
 def check_handover(fleet, is_control):
     client, *movers = fleet.create_guests(3, *[1] * ATTEMPT_COUNT)
     # With tag rules, a frame's source address does not identify its port.
-    fleet.apply_inventory(format_network(100, 'rules = [{ source_tag = 9, action = "deny" }]'),
-                          *(format_vm(guest.port, guest) for guest in (client, *movers)))
+    fleet.apply_entries(
+        format_network(100, 'rules = [{ source_tag = 9, action = "deny" }]'),
+        *(format_vm(guest.port, guest) for guest in (client, *movers)),
+    )
     fleet.adopt_hosts(*fleet.hosts)
     new_host = fleet.hosts[1]
     for index, mover in enumerate(movers):
@@ -47,4 +49,4 @@ def check_handover(fleet, is_control):
     raise SetupError(f"each of {ATTEMPT_COUNT} attempts took over {HOLD_TIMEOUT_S} s")
 
 
-run_scenario(check_handover)
+run_scenario(check_handover, AdoptionFleet)

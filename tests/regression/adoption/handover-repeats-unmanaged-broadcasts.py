@@ -8,7 +8,8 @@ over while h1 is not yet retired. With --control, h2 does not hand over.
 import threading
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 HANDOVER_COUNT = 3
 
@@ -53,4 +54,4 @@ def check_broadcasts(fleet, is_control):
         f"{sent_count - len(set(numbers))} were lost")
 
 
-run_scenario(check_broadcasts)
+run_scenario(check_broadcasts, AdoptionFleet)

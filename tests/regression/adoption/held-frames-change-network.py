@@ -10,8 +10,8 @@ import signal
 import sys
 import time
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, format_network, format_vm, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 20
 GUEST_MAC = "52:54:00:00:00:09"
@@ -22,13 +22,13 @@ def check_isolation(fleet, is_control):
     (host,) = fleet.create_hosts(1)
     entries, neighbors = [], {}
     for vni in (100, 200):
-        host.create_network(vni)
+        host.create_bridge(vni)
         neighbors[vni] = TapGuest(host, vni, "52:54:00:00:00:01", f"neighbor{vni}")
         entries += [format_network(vni), format_vm(f"neighbor{vni}", neighbors[vni])]
         if vni == 200 or not is_unlisted:
             entries.append(f'[[vm]]\nname = "guest{vni}"\nnetwork = "vni-{vni}"\nhost = "h1"\n'
                            f'mac = "{GUEST_MAC}"\nport = "adopted"\n')
-    fleet.apply_inventory(*entries)
+    fleet.apply_entries(*entries)
     fleet.adopt_hosts(host)
     if not is_control and not is_unlisted:
         host.daemon.send_signal(signal.SIGSTOP)
@@ -45,4 +45,4 @@ def check_isolation(fleet, is_control):
     return counts[200] != 0, f"of {FRAME_COUNT} frames sent on VNI 100, each VNI got {counts}"
 
 
-run_scenario(check_isolation)
+run_scenario(check_isolation, AdoptionFleet)

@@ -6,8 +6,8 @@ With --control, overlayd has run once since the reboot, and is stopped again.
 
 import time
 
-from adoption_fleet import (BIN_DIRECTORY, TapGuest, count_delivered, format_network, format_vm,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BIN_DIRECTORY, count_delivered, run_scenario
 
 
 def run_hook(guest):
@@ -20,15 +20,16 @@ def run_hook(guest):
 
 def check_hook(fleet, is_control):
     (host,) = fleet.create_hosts(1, uses_default_paths=True)
-    host.create_network(100)
+    host.create_bridge(100)
     guests = [TapGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}") for index in (1, 2)]
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'), *(format_vm(guest.port, guest) for guest in guests)
+    )
     fleet.adopt_hosts(host)
     for guest in guests:
         guest.stop_guest()
     host.reboot_kernel()
-    host.create_network(100)
+    host.create_bridge(100)
     if is_control:
         host.start_daemon()
         host.stop_daemon()
@@ -42,4 +43,4 @@ def check_hook(fleet, is_control):
                   f"{count_delivered(*guests)} of 20 denied frames passed between the two guests")
 
 
-run_scenario(check_hook)
+run_scenario(check_hook, AdoptionFleet)

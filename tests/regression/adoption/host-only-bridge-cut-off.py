@@ -7,7 +7,8 @@ adopted VM on that host, whose own bridge is complete. With --control, its addre
 
 import time
 
-from adoption_fleet import SetupError, TapGuest, count_delivered, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import SetupError, count_delivered, run_scenario
 
 
 def check_delivery(fleet, is_control):
@@ -28,4 +29,4 @@ def check_delivery(fleet, is_control):
         f"status: {' '.join(fleet.run_overlayctl('status').stdout.split())}")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

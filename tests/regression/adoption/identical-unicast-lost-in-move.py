@@ -7,7 +7,8 @@ guest's first frame. With --control, the frames are numbered.
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 600
 
@@ -32,4 +33,4 @@ def check_unicast(fleet, is_control):
     return count != FRAME_COUNT, f"{count} of {FRAME_COUNT} frames arrived"
 
 
-run_scenario(check_unicast)
+run_scenario(check_unicast, AdoptionFleet)

@@ -6,7 +6,8 @@ With --control, the guest has also sent from its own address.
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, count_delivered, run_scenario
+from adoption_setup import AdoptionFleet
+from harness import BROADCAST_MAC, count_delivered, run_scenario
 
 VIRTUAL_MAC = "00:00:5e:00:01:07"
 
@@ -31,4 +32,4 @@ def check_import(fleet, is_control):
     )
 
 
-run_scenario(check_import)
+run_scenario(check_import, AdoptionFleet)

@@ -5,7 +5,8 @@
 --control, 8 lie between them.
 """
 
-from adoption_fleet import run_scenario
+from adoption_setup import AdoptionFleet
+from harness import run_scenario
 from datagram_order import OrderTest, build_fragments
 
 
@@ -20,4 +21,4 @@ def check_order(fleet, is_control):
                             lambda port: build_fragments(port, 1, is_split=False))
 
 
-run_scenario(check_order)
+run_scenario(check_order, AdoptionFleet)

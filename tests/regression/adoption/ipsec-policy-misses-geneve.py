@@ -9,8 +9,8 @@ both policies exist from the start, and the source port is free.
 
 import socket
 
-from adoption_fleet import (count_delivered, enter_namespace, poll_until, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet
+from harness import count_delivered, enter_namespace, poll_until, run_scenario, wait_for_delivery
 from debian_kernel import run_on_debian_kernel
 
 KERNEL_MODULES = ("xfrm_user", "esp4", "authenc", "echainiv")
@@ -65,7 +65,7 @@ def check_clear_text(fleet, is_control):
         port_holder.bind(("", FIRST_LANE_PORT))
     capture = socket.socket(socket.AF_PACKET, socket.SOCK_RAW | socket.SOCK_NONBLOCK)
     capture.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
-    capture.bind(("to-h1", 3))
+    capture.bind(("h1-eth0", 3))
     wait_for_delivery(sender, receiver)
     refusals = []
     for host in fleet.hosts:
@@ -90,4 +90,4 @@ def check_clear_text(fleet, is_control):
 
 
 run_on_debian_kernel(*KERNEL_MODULES)
-run_scenario(check_clear_text)
+run_scenario(check_clear_text, AdoptionFleet)

@@ -5,7 +5,8 @@ The scenario needs the esp4 module, so it runs on Debian's kernel under QEMU.
 With --control, the hosts have no IPsec policy.
 """
 
-from adoption_fleet import count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import count_delivered, run_scenario, wait_for_delivery
 from debian_kernel import run_on_debian_kernel
 
 KERNEL_MODULES = ("xfrm_user", "esp4", "authenc", "echainiv")
@@ -38,4 +39,4 @@ def check_scenario(fleet, is_control):
 
 
 run_on_debian_kernel(*KERNEL_MODULES)
-run_scenario(check_scenario)
+run_scenario(check_scenario, AdoptionFleet)

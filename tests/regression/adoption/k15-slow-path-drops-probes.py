@@ -13,7 +13,8 @@ import sys
 import threading
 import time
 
-from adoption_fleet import SetupError, parse_mac, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import SetupError, parse_mac, run_scenario, wait_for_delivery
 from delay_line import DelayLine, get_protocol, get_source_port
 
 FLOW_COUNT = 32
@@ -68,4 +69,4 @@ def check_order(fleet, is_control):
     return reordered_count != 0, f"{reordered_count} of {len(frames)} frames were reordered"
 
 
-run_scenario(check_order)
+run_scenario(check_order, AdoptionFleet)

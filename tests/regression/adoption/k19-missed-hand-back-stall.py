@@ -8,7 +8,8 @@ once `hand-back` has returned. With --control, it keeps running.
 import threading
 import time
 
-from adoption_fleet import run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import run_scenario, wait_for_delivery
 
 MAX_DELAY_S = 2
 
@@ -45,4 +46,4 @@ def check_delay(fleet, is_control):
         f"{max_delay_s:.2f} s")
 
 
-run_scenario(check_delay)
+run_scenario(check_delay, AdoptionFleet)

@@ -6,7 +6,8 @@ The guest sends 0.8 s of frames into the shaper, and then migrates. With --contr
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 300
 
@@ -34,4 +35,4 @@ def check_migration(fleet, is_control):
     return numbers != list(range(FRAME_COUNT)), f"{len(numbers)} of {FRAME_COUNT} frames arrived"
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

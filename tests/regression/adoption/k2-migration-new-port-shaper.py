@@ -7,7 +7,8 @@ Both ports are capped at 8 Mbit/s with 50 ms of queue. A client sends 4 Mbit/s d
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 150
 
@@ -33,4 +34,4 @@ def check_migration(fleet, is_control):
     return frame_count != FRAME_COUNT, f"{frame_count} of {FRAME_COUNT} frames reached the guest"
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -9,7 +9,8 @@ import multiprocessing
 import os
 import time
 
-from adoption_fleet import run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import run_scenario, wait_for_delivery
 
 CYCLE_COUNT = 6
 SEND_INTERVAL_S = 1 / 10_000
@@ -51,4 +52,4 @@ def check_loss(fleet, is_control):
                               f"{lost_counts[1]} outbound were lost in {CYCLE_COUNT} cycles")
 
 
-run_scenario(check_loss)
+run_scenario(check_loss, AdoptionFleet)

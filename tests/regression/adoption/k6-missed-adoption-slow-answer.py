@@ -9,7 +9,8 @@ controller before its guest sends. With --new-delay, the path is fast before the
 import sys
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 from delay_line import DelayLine
 
 FRAME_COUNT = 100
@@ -52,4 +53,4 @@ def check_delivery(fleet, is_control):
     return bool(missing), f"{len(missing)} of {FRAME_COUNT} frames were lost: {missing}"
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -7,7 +7,8 @@ handed back before the originals arrive. With --control, h1 stays adopted.
 
 import time
 
-from adoption_fleet import SetupError, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import SetupError, run_scenario, wait_for_delivery
 from delay_line import DelayLine, get_source_port, is_tenant_packet
 
 FRAME_COUNT = 50
@@ -44,4 +45,4 @@ def check_duplicates(fleet, is_control):
     return repeated_count != 0, f"{repeated_count} of {FRAME_COUNT} frames arrived twice"
 
 
-run_scenario(check_duplicates)
+run_scenario(check_duplicates, AdoptionFleet)

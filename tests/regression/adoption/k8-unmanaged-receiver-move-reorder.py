@@ -8,7 +8,8 @@ frames. With --control, h3 is adopted.
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 from delay_line import DelayLine
 
 FRAME_COUNT = 200
@@ -37,4 +38,4 @@ def check_migration(fleet, is_control):
         f"{len(numbers)} of {FRAME_COUNT} frames arrived, {reordered_count} after a later one")
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -7,7 +7,8 @@ The VM moves from h1 to h2. The unmanaged h3 runs `sync` 3 s after the arrival, 
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 300
 
@@ -35,4 +36,4 @@ def check_migration(fleet, is_control):
                               f"{lost_counts[1]} from it were lost")
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -5,7 +5,8 @@ One UDP flow sends a fragmented datagram and then a small one. The kernel hashes
 by its ports, and the path of the fragments is slower. With --control, both datagrams are small.
 """
 
-from adoption_fleet import run_scenario
+from adoption_setup import AdoptionFleet
+from harness import run_scenario
 from datagram_order import OrderTest, build_fragments
 
 
@@ -16,4 +17,4 @@ def check_order(fleet, is_control):
         lambda port: build_fragments(port, 1, is_split=False))
 
 
-run_scenario(check_order)
+run_scenario(check_order, AdoptionFleet)

@@ -6,14 +6,8 @@ After each change, the rules must hold and the traffic must resume. With --contr
 
 import shutil
 
-from adoption_fleet import (
-    TapGuest,
-    count_delivered,
-    format_network,
-    format_vm,
-    poll_until,
-    run_scenario,
-)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, poll_until, run_scenario
 
 REPAIR_TIMEOUT_S = 20
 
@@ -21,12 +15,12 @@ REPAIR_TIMEOUT_S = 20
 def check_changes(fleet, is_control):
     host, peer = fleet.create_hosts(2)
     for each in fleet.hosts:
-        each.create_network(100)
+        each.create_bridge(100)
     local, denied, remote = (
         TapGuest(each, 100, f"52:54:00:00:00:0{index}", f"vnet{index}")
         for index, each in enumerate((host, host, peer), 1)
     )
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100, 'rules = [{ source_tag = 9, action = "deny" }]'),
         format_vm("local", local),
         format_vm("denied", denied, "tags = [9]"),
@@ -151,4 +145,4 @@ def check_changes(fleet, is_control):
     return False, "every change was repaired"
 
 
-run_scenario(check_changes)
+run_scenario(check_changes, AdoptionFleet)

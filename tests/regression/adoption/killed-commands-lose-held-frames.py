@@ -10,8 +10,9 @@ import signal
 import sys
 import time
 
-from adoption_fleet import (BIN_DIRECTORY, count_delivered, poll_until, run_scenario,
-                            wait_for_delivery, wait_until)
+from adoption_setup import AdoptionFleet
+from harness import (BIN_DIRECTORY, count_delivered, poll_until, run_scenario, wait_for_delivery,
+                     wait_until)
 
 FRAME_COUNT = 50
 
@@ -20,6 +21,7 @@ def read_frames_after_kill(sender, receiver, command_name, is_control):
     host = sender.host
     wait_for_delivery(sender, receiver)
     command = host.start_process(
+        "command",
         BIN_DIRECTORY / "overlay-adopt", command_name, "--host", host.name, "--runtime-directory",
         host.runtime_directory, "--path-delay-spread-us", 2_000_000)
     wait_until(lambda: count_delivered(sender, receiver, 1) == 0 and command.poll() is None,
@@ -59,4 +61,4 @@ def check_loss(fleet, is_control):
     return False, f"each command's {FRAME_COUNT} held frames arrived in order"
 
 
-run_scenario(check_loss)
+run_scenario(check_loss, AdoptionFleet)

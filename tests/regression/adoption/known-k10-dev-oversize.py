@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
 """K10: an oversize frame toward a VXLAN device with `dev`. With --control, it has no `dev`."""
 
-
-from adoption_fleet import LinuxGuest, run_scenario, wait_until
+from adoption_setup import AdoptionFleet, LinuxGuest
+from harness import run_scenario, wait_until
 
 
 def check_signal(fleet, is_control):
     guests = []
     for index, host in enumerate(fleet.create_hosts(2), 1):
-        host.create_network(100, "" if is_control else "dev eth0")
+        host.create_bridge(100, "" if is_control else "dev eth0")
         guests.append(LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index))
     sender, receiver = guests
     fleet.apply_guests(*guests)
@@ -34,4 +34,4 @@ def check_signal(fleet, is_control):
     )
 
 
-run_scenario(check_signal)
+run_scenario(check_signal, AdoptionFleet)

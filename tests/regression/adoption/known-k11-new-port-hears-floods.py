@@ -4,8 +4,8 @@ runs."""
 
 import time
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
 
 
 def check_floods(fleet, is_control):
@@ -21,4 +21,4 @@ def check_floods(fleet, is_control):
     return frame_count != 0, f"the unidentified port got {frame_count} of 20 broadcasts"
 
 
-run_scenario(check_floods)
+run_scenario(check_floods, AdoptionFleet)

@@ -10,7 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from adoption_fleet import BIN_DIRECTORY
+from harness import BIN_DIRECTORY
 
 SPREAD_KEY = ", path_delay_spread_us = 60_000" if "--control" in sys.argv else ""
 SCENARIO = f"""

@@ -4,7 +4,8 @@ s."""
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 300
 
@@ -30,4 +31,4 @@ def check_migration(fleet, is_control):
     return frame_count != FRAME_COUNT, f"{frame_count} of {FRAME_COUNT} frames followed the guest"
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -8,8 +8,8 @@ backup on h1 then announces the shared address. With --control, overlayd keeps r
 import signal
 import time
 
-from adoption_fleet import (BROADCAST_MAC, count_delivered, format_network, format_vm, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
 
 SHARED_MAC = "00:00:5e:00:01:07"
 FAILOVER_COUNT = 8
@@ -32,8 +32,10 @@ def fail_over_address(master, backup, pauses_daemon):
 def check_failover(fleet, is_control):
     backup, client, master = fleet.create_guests(1, 1, 2)
     shared = f'extra_macs = ["{SHARED_MAC}"]'
-    fleet.apply_inventory(format_network(100), format_vm("client", client),
-                          format_vm("master", master, shared), format_vm("backup", backup, shared))
+    fleet.apply_entries(
+        format_network(100), format_vm("client", client), format_vm("master", master, shared),
+        format_vm("backup", backup, shared),
+    )
     fleet.adopt_hosts(*fleet.hosts)
     counts = []
     for _ in range(FAILOVER_COUNT):
@@ -46,4 +48,4 @@ def check_failover(fleet, is_control):
         f"of 20 frames after each failover, the new and the former master got {counts}")
 
 
-run_scenario(check_failover)
+run_scenario(check_failover, AdoptionFleet)

@@ -8,8 +8,8 @@ silent. With --control, overlayd keeps running.
 import signal
 import time
 
-from adoption_fleet import (BROADCAST_MAC, count_delivered, format_network, format_vm, poll_until,
-                            run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, poll_until, run_scenario, wait_for_delivery
 
 SHARED_MAC = "00:00:5e:00:01:07"
 REPAIR_TIMEOUT_S = 20
@@ -18,8 +18,10 @@ REPAIR_TIMEOUT_S = 20
 def check_failover(fleet, is_control):
     backup, client, master = fleet.create_guests(1, 1, 2)
     shared = f'extra_macs = ["{SHARED_MAC}"]'
-    fleet.apply_inventory(format_network(100), format_vm("client", client),
-                          format_vm("master", master, shared), format_vm("backup", backup, shared))
+    fleet.apply_entries(
+        format_network(100), format_vm("client", client), format_vm("master", master, shared),
+        format_vm("backup", backup, shared),
+    )
     fleet.adopt_hosts(*fleet.hosts)
     wait_for_delivery(master, backup)
     if not is_control:
@@ -36,4 +38,4 @@ def check_failover(fleet, is_control):
     return not is_reachable, f"the client reaches an owner of {SHARED_MAC}: {is_reachable}"
 
 
-run_scenario(check_failover)
+run_scenario(check_failover, AdoptionFleet)

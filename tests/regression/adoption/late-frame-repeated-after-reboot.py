@@ -7,8 +7,8 @@ reboots before the originals arrive. With --control, it keeps running.
 
 import time
 
-from adoption_fleet import (SetupError, TapGuest, run_command, run_scenario, wait_for_delivery,
-                            wait_until)
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import SetupError, run_command, run_scenario, wait_for_delivery, wait_until
 from delay_line import DelayLine, get_source_port, is_tenant_packet
 
 FRAME_COUNT = 50
@@ -38,10 +38,10 @@ def check_duplicates(fleet, is_control):
     wait_until(lambda: numbers.extend(receiver.read_sequence_numbers()) or
                len(numbers) == FRAME_COUNT, "h2 has sent the frames of the slow path again", 5)
     if not is_control:
-        run_command("tc", "qdisc", "delete", "dev", f"to-{sender.host.name}", "ingress")
+        run_command("tc", "qdisc", "delete", "dev", f"{sender.host.name}-eth0", "ingress")
         host.reboot_kernel()
         line.bind_destination(host)
-        host.create_network(100)
+        host.create_bridge(100)
         receiver = TapGuest(host, 100, receiver.mac, receiver.port)
         host.start_daemon()
         wait_for_delivery(sender, receiver)
@@ -52,4 +52,4 @@ def check_duplicates(fleet, is_control):
     return repeated_count != 0, f"{repeated_count} of {FRAME_COUNT} frames arrived twice"
 
 
-run_scenario(check_duplicates)
+run_scenario(check_duplicates, AdoptionFleet)

@@ -6,8 +6,8 @@ The network denies everything. With --control, the sender is a port of the bridg
 
 import socket
 
-from adoption_fleet import (ETHER_TYPE, SetupError, enter_namespace, format_network, format_vm,
-                            parse_mac, poll_until, run_scenario)
+from adoption_setup import ETHER_TYPE, AdoptionFleet, format_network, format_vm
+from harness import SetupError, enter_namespace, parse_mac, poll_until, run_scenario
 
 SENDER_MAC = "52:54:00:00:00:07"
 
@@ -15,7 +15,7 @@ SENDER_MAC = "52:54:00:00:00:07"
 def check_rules(fleet, is_control):
     receiver, = fleet.create_guests(1)
     host = receiver.host
-    fleet.apply_inventory(format_network(100, 'default = "deny"'), format_vm("receiver", receiver))
+    fleet.apply_entries(format_network(100, 'default = "deny"'), format_vm("receiver", receiver))
     fleet.adopt_hosts(host)
     host.run_shell(
         "ip link add port7 master br100 up type veth peer name guest7; ip link set guest7 up"
@@ -30,4 +30,4 @@ def check_rules(fleet, is_control):
     return has_arrived, f"the denied frame {'arrived' if has_arrived else 'was dropped'}"
 
 
-run_scenario(check_rules)
+run_scenario(check_rules, AdoptionFleet)

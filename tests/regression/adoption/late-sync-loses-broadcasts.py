@@ -4,7 +4,10 @@
 import functools
 import importlib
 
-from adoption_fleet import BROADCAST_MAC, run_scenario
+from adoption_setup import AdoptionFleet
+from harness import BROADCAST_MAC, run_scenario
 
 script = importlib.import_module("late-sync-loses-frames")
-run_scenario(functools.partial(script.check_migration, destination_mac=BROADCAST_MAC))
+run_scenario(
+    functools.partial(script.check_migration, destination_mac=BROADCAST_MAC), AdoptionFleet
+)

@@ -7,7 +7,8 @@ run `sync` by then.
 
 import time
 
-from adoption_fleet import TapGuest, count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 20
 
@@ -31,4 +32,4 @@ def check_migration(fleet, is_control, destination_mac=None):
 
 
 if __name__ == "__main__":
-    run_scenario(check_migration)
+    run_scenario(check_migration, AdoptionFleet)

@@ -6,7 +6,8 @@ numbered frames, and a TCP stream whose packets reach h1 unsegmented. With --con
 stay.
 """
 
-from adoption_fleet import LinuxGuest, count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, LinuxGuest
+from harness import count_delivered, run_scenario, wait_for_delivery
 from guest_stream import transfer_stream
 
 FRAME_COUNT = 20
@@ -24,7 +25,7 @@ def check_late_uplink(fleet, is_control):
         wait_for_delivery(sender, receiver)
     host.run_shell("sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0")
     for peer in [] if is_control else peers:
-        host.run_shell(f"ip link add to-{peer.name} mtu 1600 up type veth "
+        host.run_shell(f"ip link add {peer.name}-eth0 mtu 1600 up type veth "
                        f"peer eth1 mtu 1600 netns {peer.name}")
         peer.run_shell(f"ip link set eth1 up; ip route add {host.address} dev eth1")
     frame_counts = [count_delivered(sender, receiver, FRAME_COUNT) for sender in senders]
@@ -34,4 +35,4 @@ def check_late_uplink(fleet, is_control):
         f"{results}; the host's error is {host.get_status()['error']!r}")
 
 
-run_scenario(check_late_uplink)
+run_scenario(check_late_uplink, AdoptionFleet)

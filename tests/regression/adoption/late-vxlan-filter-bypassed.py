@@ -8,8 +8,8 @@ still owns the host.
 import json
 import sys
 
-from adoption_fleet import (BIN_DIRECTORY, count_delivered, poll_until, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet
+from harness import BIN_DIRECTORY, count_delivered, poll_until, run_scenario, wait_for_delivery
 
 ERROR_TIMEOUT_S = 12
 FILTER_COMMANDS = (
@@ -41,4 +41,4 @@ def check_filter(fleet, is_control):
                              f"the error is {get_error()!r}")
 
 
-run_scenario(check_filter)
+run_scenario(check_filter, AdoptionFleet)

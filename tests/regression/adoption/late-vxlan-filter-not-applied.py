@@ -4,7 +4,8 @@
 The filter discards every frame. With --control, the kernel still owns the host.
 """
 
-from adoption_fleet import count_delivered, poll_until, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import count_delivered, poll_until, run_scenario, wait_for_delivery
 
 
 def check_filter(fleet, is_control):
@@ -21,4 +22,4 @@ def check_filter(fleet, is_control):
     return not is_applied, f"{count_delivered(sender, receiver)} of 20 frames passed"
 
 
-run_scenario(check_filter)
+run_scenario(check_filter, AdoptionFleet)

@@ -8,8 +8,8 @@ device takes the bridge's MTU, as with libvirt. With --control, that host is not
 import json
 import time
 
-from adoption_fleet import (TapGuest, count_delivered, format_network, format_vm, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 MTU = 1550
 
@@ -30,8 +30,10 @@ def create_network_and_guest(host, mac):
 def check_delivery(fleet, is_control):
     first, second = fleet.create_guests(1, 2)
     sender, _ = create_network_and_guest(second.host, "52:54:00:00:00:08")
-    fleet.apply_inventory(format_network(100), format_network(200), format_vm("first", first),
-                          format_vm("second", second), format_vm("sender", sender, f"mtu = {MTU}"))
+    fleet.apply_entries(
+        format_network(100), format_network(200), format_vm("first", first),
+        format_vm("second", second), format_vm("sender", sender, f"mtu = {MTU}"),
+    )
     fleet.adopt_hosts(*fleet.hosts[is_control:])
     receiver, bridge_mtu = create_network_and_guest(first.host, "52:54:00:00:00:07")
     fleet.inventory_path.write_text(
@@ -46,4 +48,4 @@ def check_delivery(fleet, is_control):
                          f"full-size frames arrived, with {signal_count} too-big signals")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

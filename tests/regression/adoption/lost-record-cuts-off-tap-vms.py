@@ -10,7 +10,8 @@ import shutil
 import sys
 import time
 
-from adoption_fleet import SetupError, TapGuest, count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import SetupError, count_delivered, run_scenario, wait_for_delivery
 
 GUEST_MAC = "52:54:00:00:00:07"
 
@@ -45,7 +46,7 @@ def check_delivery(fleet, is_control):
         host.reboot_kernel()
         if removes_state:
             shutil.rmtree(host.state_directory)
-        host.create_network(100)
+        host.create_bridge(100)
         host.start_daemon()
         guest = start_guest(host)
         time.sleep(10)
@@ -55,4 +56,4 @@ def check_delivery(fleet, is_control):
         f"reboot, {counts} arrived; error: {host.get_status()['error']!r}")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -4,7 +4,8 @@
 With --control, the host has no such device, and take-over must succeed.
 """
 
-from adoption_fleet import Namespace, run_scenario
+from adoption_setup import AdoptionFleet
+from harness import Namespace, run_scenario
 
 CONTAINER_MAC = "52:54:00:00:00:07"
 
@@ -14,7 +15,7 @@ def check_refusal(fleet, is_control):
     host = guest.host
     fleet.apply_guests(guest)
     if not is_control:
-        container = Namespace("container")
+        container = Namespace(fleet, "container")
         host.run_shell(f"ip link add eth7 link br100 address {CONTAINER_MAC} netns container "
                        "type macvlan")
         container.run_shell("ip link set eth7 up")
@@ -26,4 +27,4 @@ def check_refusal(fleet, is_control):
     return not is_expected, f"take-over exited {result.returncode}: {result.stderr!r}"
 
 
-run_scenario(check_refusal)
+run_scenario(check_refusal, AdoptionFleet)

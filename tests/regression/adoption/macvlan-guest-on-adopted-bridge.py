@@ -10,8 +10,8 @@ import os
 import struct
 import time
 
-from adoption_fleet import (IFF_TAP_NO_PI, TUNSETIFF, SetupError, TapGuest, count_delivered,
-                            format_network, format_vm, run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import IFF_TAP_NO_PI, TUNSETIFF, SetupError, count_delivered, run_scenario
 
 GUEST_MAC = "52:54:00:00:00:07"
 
@@ -32,7 +32,7 @@ def check_guest(fleet, is_control):
     neighbor, client = fleet.create_guests(1, 2)
     host = neighbor.host
     guest = (TapGuest if is_control else MacvtapGuest)(host, 100, GUEST_MAC, "guest7")
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100, 'rules = [{ source_tag = 1, destination_tag = 2, action = "deny" }]'),
         format_vm("guest", guest, "tags = [1]"), format_vm("neighbor", neighbor, "tags = [2]"),
         format_vm("client", client))
@@ -51,4 +51,4 @@ def check_guest(fleet, is_control):
         f"status: {' '.join(fleet.run_overlayctl('status').stdout.split())}")
 
 
-run_scenario(check_guest)
+run_scenario(check_guest, AdoptionFleet)

@@ -5,7 +5,8 @@
 rewrite them. With --control, the file begins with `flush ruleset`.
 """
 
-from adoption_fleet import TapGuest, format_network, format_vm, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import run_scenario, wait_for_delivery
 from device_keeper import wait_for_mirror
 from tenant_fragments import TEXT_COUNT, TEXTS, send_fragment
 
@@ -13,10 +14,12 @@ from tenant_fragments import TEXT_COUNT, TEXTS, send_fragment
 def check_isolation(fleet, is_control):
     first_pair = fleet.create_guests(1, 1)
     [host] = fleet.hosts
-    host.create_network(200)
+    host.create_bridge(200)
     pairs = (first_pair, [TapGuest(host, 200, guest.mac, f"{guest.port}b") for guest in first_pair])
-    fleet.apply_inventory(format_network(100), format_network(200),
-                          *(format_vm(guest.port, guest) for pair in pairs for guest in pair))
+    fleet.apply_entries(
+        format_network(100), format_network(200),
+        *(format_vm(guest.port, guest) for pair in pairs for guest in pair),
+    )
     host.run_shell(
         "sysctl -qw net.bridge.bridge-nf-call-iptables=1; nft add table inet firewall; "
         "nft 'add chain inet firewall input { type filter hook input priority 0; }'; "
@@ -36,4 +39,4 @@ def check_isolation(fleet, is_control):
     return counts != expected, f"fragments by receiver and tenant: {counts}, expected {expected}"
 
 
-run_scenario(check_isolation)
+run_scenario(check_isolation, AdoptionFleet)

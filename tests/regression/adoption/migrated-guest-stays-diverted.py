@@ -7,7 +7,8 @@ The guest arrives as its network's first on h2, and the neighbor starts after th
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, count_delivered, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, count_delivered, run_scenario
 
 
 def check_delivery(fleet, is_control):
@@ -33,4 +34,4 @@ def check_delivery(fleet, is_control):
                                 f"{counts[1]} of 20 to it arrived")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

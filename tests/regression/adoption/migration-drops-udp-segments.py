@@ -10,17 +10,9 @@ import os
 import socket
 import time
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    ETHER_TYPE,
-    IFF_TAP_NO_PI,
-    LinuxGuest,
-    SetupError,
-    TapGuest,
-    parse_mac,
-    enter_namespace,
-    run_scenario,
-)
+from adoption_setup import ETHER_TYPE, AdoptionFleet, LinuxGuest, TapGuest
+from harness import (BROADCAST_MAC, IFF_TAP_NO_PI, SetupError, enter_namespace, parse_mac,
+                     run_scenario)
 
 IFF_VNET_HDR = 0x4000
 TUNSETOFFLOAD = 0x400454D0
@@ -60,7 +52,7 @@ def check_migration(fleet, is_control):
     offloads = CHECKSUM_AND_TCP_OFFLOADS | (0 if is_control else UDP_OFFLOADS)
     old_host, new_host = fleet.create_hosts(2)
     for host in fleet.hosts:
-        host.create_network(100)
+        host.create_bridge(100)
     mover = start_mover(old_host, offloads)
     neighbor = LinuxGuest(old_host, 100, "52:54:00:00:00:02", "vnet2", 2)
     neighbor.run_shell(f"ip neighbour add 10.0.0.1 lladdr {MOVER_MAC} dev eth0")
@@ -91,4 +83,4 @@ def check_migration(fleet, is_control):
     )
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

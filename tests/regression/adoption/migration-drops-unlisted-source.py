@@ -6,16 +6,18 @@ With --control, the gateway sends from its own address.
 
 import time
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, format_network, format_vm, poll_until,
-                            run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, poll_until, run_scenario, wait_for_delivery
 
 ROUND_COUNT = 200
 
 
 def check_migration(fleet, is_control):
     mover, gateway = fleet.create_guests(1, 2)
-    fleet.apply_inventory(format_network(100), format_vm("mover", mover),
-                          format_vm("gateway", gateway, "is_gateway = true"))
+    fleet.apply_entries(
+        format_network(100), format_vm("mover", mover),
+        format_vm("gateway", gateway, "is_gateway = true"),
+    )
     fleet.adopt_hosts(*fleet.hosts)
     wrong_flows = {}
     for host in fleet.hosts[::-1]:
@@ -44,4 +46,4 @@ def check_migration(fleet, is_control):
         f"(count, is ordered) of the wrong flows of {ROUND_COUNT} frames: {wrong_flows}")
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

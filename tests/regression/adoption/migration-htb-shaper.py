@@ -7,7 +7,8 @@ port has no shaper.
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, poll_until, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, poll_until, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 300
 
@@ -48,4 +49,4 @@ def check_migration(fleet, is_control):
     )
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -8,14 +8,15 @@ script is the guest on the new host. With --control, no QEMU reads the device.
 import subprocess
 import time
 
-from adoption_fleet import (BROADCAST_MAC, SetupError, TapGuest, poll_until, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, SetupError, poll_until, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 20
 
 
 def start_stopped_qemu(guest):
     process = guest.host.start_process(
+        "command",
         "qemu-system-x86_64", "-nodefaults", "-display", "none", "-S", "-qmp", "stdio",
         "-netdev", f"tap,id=net0,fd={guest.descriptor},vhost=off",
         "-device", f"virtio-net-pci,netdev=net0,mac={guest.mac},romfile=",
@@ -55,4 +56,4 @@ def check_migration(fleet, is_control):
     return bool(missing), f"of {FRAME_COUNT} frames, {missing} did not follow the guest"
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -6,7 +6,8 @@ With --control, the shaper is tbf.
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, poll_until, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, poll_until, run_scenario, wait_for_delivery
 from debian_kernel import run_on_debian_kernel
 
 FRAME_COUNT = 300
@@ -39,4 +40,4 @@ def check_migration(fleet, is_control):
 
 
 run_on_debian_kernel("sch_hfsc", "sch_tbf")
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -9,15 +9,8 @@ import contextlib
 import os
 import time
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    ETHER_TYPE,
-    TapGuest,
-    format_network,
-    format_vm,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import ETHER_TYPE, AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 ROUND_DURATION_S = 0.001
 SENT_PER_ROUND = 10
@@ -47,10 +40,10 @@ class Stream:
 def check_migration(fleet, is_control):
     old_host, new_host, third_host = fleet.create_hosts(3)
     for host in fleet.hosts:
-        host.create_network(100)
+        host.create_bridge(100)
     mover = TapGuest(old_host, 100, "52:54:00:00:00:01", "vnet0")
     client = TapGuest(third_host, 100, "52:54:00:00:00:02", "vnet0")
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100), format_vm("mover", mover), format_vm("client", client)
     )
     fleet.adopt_hosts(*fleet.hosts)
@@ -75,4 +68,4 @@ def check_migration(fleet, is_control):
     )
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

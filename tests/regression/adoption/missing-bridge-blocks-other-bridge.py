@@ -7,7 +7,8 @@ first must also outlast a restart of overlayd. With --control, no bridge is miss
 
 import time
 
-from adoption_fleet import TapGuest, count_delivered, format_network, format_vm, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, run_scenario
 
 
 def create_pair(host, bridge_id, first_port_byte):
@@ -19,8 +20,9 @@ def create_pair(host, bridge_id, first_port_byte):
 def check_other_bridges(fleet, is_control):
     guests = fleet.create_guests(1, 1)
     host = guests[0].host
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'), *(format_vm(guest.port, guest) for guest in guests)
+    )
     host.run_shell("ip link add br7 up type bridge")
     pairs = {"older": create_pair(host, 7, "06")}
     fleet.adopt_hosts(host)
@@ -39,4 +41,4 @@ def check_other_bridges(fleet, is_control):
     return set(counts.values()) != {20}, f"of 20 frames on each bridge, these arrived: {counts}"
 
 
-run_scenario(check_other_bridges)
+run_scenario(check_other_bridges, AdoptionFleet)

@@ -8,15 +8,16 @@ with rules are stopped, and its bridge is deleted. Then a container's veth devic
 
 import time
 
-from adoption_fleet import (SetupError, TapGuest, count_delivered, format_network, format_vm,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import SetupError, count_delivered, run_scenario
 
 
 def check_delivery(fleet, is_control):
     guests = fleet.create_guests(1, 1)
     host = guests[0].host
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'), *(format_vm(guest.port, guest) for guest in guests)
+    )
     host.run_shell("ip link add br9 up type bridge")
     pair = [TapGuest(host, 9, f"52:54:00:00:09:0{index}", f"private{index}") for index in (1, 2)]
     fleet.adopt_hosts(host)
@@ -35,4 +36,4 @@ def check_delivery(fleet, is_control):
                          f"status: {' '.join(fleet.run_overlayctl('status').stdout.split())}")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -8,7 +8,8 @@ broadcast every 50 ms while h3 runs `sync`. With --control, each broadcast has i
 import threading
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 60
 
@@ -37,4 +38,4 @@ def check_broadcasts(fleet, is_control):
     return received_count != FRAME_COUNT, f"{received_count} of {FRAME_COUNT} broadcasts arrived"
 
 
-run_scenario(check_broadcasts)
+run_scenario(check_broadcasts, AdoptionFleet)

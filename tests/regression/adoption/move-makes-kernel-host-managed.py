@@ -9,7 +9,8 @@ live from h3 to h2, and h1 lacks its controller from the arrival on.
 import sys
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
 
 OBSERVATION_S = 15
 
@@ -50,4 +51,4 @@ def check_delivery(fleet, is_control):
         f"h3 that has not moved; status: {' '.join(status.split()[3:])}")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -9,7 +9,8 @@ its packets to h2 take 50 ms unless --control is given.
 import sys
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 from delay_line import DelayLine
 
 HAS_SLOW_PATH = "--slow-path" in sys.argv
@@ -40,4 +41,4 @@ def check_unicast(fleet, is_control):
     return count != 1, f"the frame arrived {count} times"
 
 
-run_scenario(check_unicast)
+run_scenario(check_unicast, AdoptionFleet)

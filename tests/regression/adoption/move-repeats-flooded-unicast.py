@@ -7,7 +7,8 @@ With --control, it keeps its entry.
 
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 200
 
@@ -42,4 +43,4 @@ def check_unicast(fleet, is_control):
         f"{FRAME_COUNT - len(set(numbers))} were lost")
 
 
-run_scenario(check_unicast)
+run_scenario(check_unicast, AdoptionFleet)

@@ -7,8 +7,8 @@ was on an unrelated bridge when overlayd last ran. With --control, it is new.
 
 import time
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, format_network, format_vm,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario
 
 EXTRA_MAC = "06:00:00:00:00:01"
 
@@ -16,9 +16,11 @@ EXTRA_MAC = "06:00:00:00:00:01"
 def check_rules(fleet, is_control):
     guests = fleet.create_guests(1, 1)
     host = guests[0].host
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          format_vm("sender", guests[0], f'extra_macs = ["{EXTRA_MAC}"]'),
-                          format_vm("receiver", guests[1]))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'),
+        format_vm("sender", guests[0], f'extra_macs = ["{EXTRA_MAC}"]'),
+        format_vm("receiver", guests[1]),
+    )
     fleet.adopt_hosts(host)
     for guest in guests:
         guest.stop_guest()
@@ -35,4 +37,4 @@ def check_rules(fleet, is_control):
     return count != 0, f"{count} of 20 denied frames arrived"
 
 
-run_scenario(check_rules)
+run_scenario(check_rules, AdoptionFleet)

@@ -3,7 +3,7 @@
 
 import importlib
 
-from adoption_fleet import Fleet
+from adoption_setup import AdoptionFleet
 from debian_kernel import run_on_debian_kernel
 
 
@@ -13,5 +13,5 @@ def adopt_with_clsact(_, host):
 
 
 run_on_debian_kernel()
-Fleet.adopt_hosts = adopt_with_clsact
+AdoptionFleet.adopt_hosts = adopt_with_clsact
 importlib.import_module("two-moved-ports-without-keeper")

@@ -8,16 +8,17 @@ Xen vif is. With --control, it does not.
 
 import time
 
-from adoption_fleet import (SetupError, TapGuest, count_delivered, format_network, format_vm,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import SetupError, count_delivered, run_scenario
 
 
 def check_rules(fleet, is_control):
     (host,) = fleet.create_hosts(1)
-    host.create_network(100)
+    host.create_bridge(100)
     guests = [TapGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}") for index in (1, 2)]
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'), *(format_vm(guest.port, guest) for guest in guests)
+    )
     fleet.adopt_hosts(host)
     if not is_control:
         host.run_shell("ip link add lower up type veth; "
@@ -33,4 +34,4 @@ def check_rules(fleet, is_control):
         f"{delivered_count} of 20 denied frames passed; error: {host.get_status()['error']!r}")
 
 
-run_scenario(check_rules)
+run_scenario(check_rules, AdoptionFleet)

@@ -8,7 +8,8 @@ Without conntrack, each must get the frames unchanged. With it, each must get ev
 import os
 import struct
 
-from adoption_fleet import parse_mac, poll_until, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import parse_mac, poll_until, run_scenario, wait_for_delivery
 
 FRAGMENT_SIZE = 1400
 FRAGMENT_COUNT = 3
@@ -76,4 +77,4 @@ def check_fragments(fleet, is_control):
     return not (is_unchanged and is_complete), f"{is_unchanged=}, {is_complete=}"
 
 
-run_scenario(check_fragments)
+run_scenario(check_fragments, AdoptionFleet)

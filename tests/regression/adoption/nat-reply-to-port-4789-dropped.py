@@ -8,8 +8,9 @@ looks like a VXLAN packet. With --control, the flow has source port 4790.
 import contextlib
 import socket
 
-from adoption_fleet import (Namespace, SetupError, count_delivered, enter_namespace, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet
+from harness import (Namespace, SetupError, count_delivered, enter_namespace, run_scenario,
+                     wait_for_delivery)
 
 SERVER = ("192.0.2.250", 5300)
 PAYLOADS = [b"", b"short", b"longer than the tunnel header", bytes([8, 0, 0, 0, 0, 0, 100, 0] * 9)]
@@ -37,7 +38,7 @@ def count_replies(client, server):
 def check_replies(fleet, is_control):
     local, remote = fleet.create_guests(1, 2)
     fleet.apply_guests(local, remote)
-    host, container = local.host, Namespace("container")
+    host, container = local.host, Namespace(fleet, "container")
     host.run_shell("ip link add nat0 up type veth peer eth0 netns container; "
                    "ip address add 172.17.0.1/24 dev nat0; sysctl -qw net.ipv4.ip_forward=1")
     container.run_shell("ip address add 172.17.0.2/24 dev eth0; ip link set eth0 up; "
@@ -61,4 +62,4 @@ def check_replies(fleet, is_control):
         "tenant frames")
 
 
-run_scenario(check_replies)
+run_scenario(check_replies, AdoptionFleet)

@@ -8,8 +8,8 @@ it sends only from the primary address.
 import subprocess
 import time
 
-from adoption_fleet import (BROADCAST_MAC, SetupError, TapGuest, format_network, format_vm,
-                            run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, SetupError, run_scenario, wait_for_delivery
 
 EXTRA_MAC = "02:00:00:00:01:01"
 START_COUNT = 12
@@ -20,8 +20,9 @@ TIMEOUT_S = 20
 def count_lost_frames(sender, receiver, source_macs):
     """Attaches the port of `sender` to its bridge while it sends."""
     received = set()
-    process = sender.host.start_process("ip", "link", "set", sender.port, "master", "br100",
-                                        stdout=subprocess.DEVNULL)
+    process = sender.host.start_process(
+        "command", "ip", "link", "set", sender.port, "master", "br100", stdout=subprocess.DEVNULL
+    )
     deadline = time.monotonic() + TIMEOUT_S
     number = 0
     while len(received) < FRAME_COUNT_AFTER_START:
@@ -43,8 +44,10 @@ def count_lost_frames(sender, receiver, source_macs):
 
 def check_starts(fleet, is_control):
     sender, receiver = fleet.create_guests(1, 2)
-    fleet.apply_inventory(format_network(100), format_vm("receiver", receiver),
-                          format_vm("sender", sender, f'extra_macs = ["{EXTRA_MAC}"]'))
+    fleet.apply_entries(
+        format_network(100), format_vm("receiver", receiver),
+        format_vm("sender", sender, f'extra_macs = ["{EXTRA_MAC}"]'),
+    )
     fleet.adopt_hosts(*fleet.hosts)
     wait_for_delivery(sender, receiver)
     lost_counts = []
@@ -58,4 +61,4 @@ def check_starts(fleet, is_control):
     return any(lost_counts), f"the starts lost {lost_counts} frames"
 
 
-run_scenario(check_starts)
+run_scenario(check_starts, AdoptionFleet)

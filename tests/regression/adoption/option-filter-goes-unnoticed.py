@@ -8,7 +8,8 @@ With --control, the underlay has no filter, and the plan must pass.
 
 import time
 
-from adoption_fleet import count_delivered, run_command, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import count_delivered, run_command, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 20
 # Bits 66-71 from the UDP header are the length of the Geneve options.
@@ -45,4 +46,4 @@ def check_scenario(fleet, is_control):
     return bool(problems), "; ".join(problems) or "the plan was right, and every frame arrived"
 
 
-run_scenario(check_scenario)
+run_scenario(check_scenario, AdoptionFleet)

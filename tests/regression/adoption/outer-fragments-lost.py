@@ -8,7 +8,8 @@ first under one owner and then through owner changes. With --control, the kernel
 
 import time
 
-from adoption_fleet import run_scenario
+from adoption_setup import AdoptionFleet
+from harness import run_scenario
 from outer_fragments import check_delivery, create_guests
 
 CYCLE_COUNT = 3
@@ -30,4 +31,4 @@ def check_loss(fleet, is_control):
     return has_bug, f"through owner changes, {finding}"
 
 
-run_scenario(check_loss)
+run_scenario(check_loss, AdoptionFleet)

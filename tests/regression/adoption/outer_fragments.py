@@ -3,7 +3,8 @@
 import socket
 import threading
 
-from adoption_fleet import LinuxGuest, SetupError, enter_namespace, poll_until, run_command
+from adoption_setup import LinuxGuest
+from harness import SetupError, enter_namespace, poll_until, run_command
 
 PATH_MTU = 576
 DATAGRAM_SIZE = 1300
@@ -16,7 +17,7 @@ def create_guests(fleet):
     host, peer = fleet.create_hosts(2)
     guests = []
     for index, guest_host in enumerate(fleet.hosts, 1):
-        guest_host.create_network(100)
+        guest_host.create_bridge(100)
         mac = f"52:54:00:00:00:0{index}"
         guests.append(LinuxGuest(guest_host, 100, mac, f"vnet{index}", index))
     receiver, sender = guests

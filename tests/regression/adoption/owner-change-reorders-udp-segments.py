@@ -11,8 +11,8 @@ import os
 import socket
 import time
 
-from adoption_fleet import (LinuxGuest, SetupError, enter_namespace, format_network, format_vm,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, LinuxGuest, format_network, format_vm
+from harness import SetupError, enter_namespace, run_scenario
 
 UDP_SEGMENT = 103
 SO_RCVBUFFORCE = 33
@@ -54,9 +54,9 @@ def receive_datagrams(receiver, received_count, reordered_count):
 def check_order(fleet, is_control):
     guests = []
     for index, host in enumerate(fleet.create_hosts(2), 1):
-        host.create_network(100)
+        host.create_bridge(100)
         guests.append(LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index))
-    fleet.apply_inventory(format_network(100), *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(format_network(100), *(format_vm(guest.port, guest) for guest in guests))
     host = fleet.hosts[0]
     fleet.adopt_hosts(fleet.hosts[1])
     host.start_daemon()
@@ -89,4 +89,4 @@ def check_order(fleet, is_control):
         f"arrived, {reordered_count.value} after a later one")
 
 
-run_scenario(check_order)
+run_scenario(check_order, AdoptionFleet)

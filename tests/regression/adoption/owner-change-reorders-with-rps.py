@@ -11,7 +11,8 @@ import os
 import sys
 import time
 
-from adoption_fleet import SetupError, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import SetupError, run_scenario, wait_for_delivery
 
 CYCLE_COUNT = 25
 SEND_INTERVAL_S = 1 / 20_000
@@ -69,4 +70,4 @@ def check_order(fleet, is_control):
     )
 
 
-run_scenario(check_order)
+run_scenario(check_order, AdoptionFleet)

@@ -11,7 +11,8 @@ import os
 import sys
 import time
 
-from adoption_fleet import SetupError, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import SetupError, run_scenario, wait_for_delivery
 
 SEND_RATE = 5_000
 READ_RATE = 10_000
@@ -62,4 +63,4 @@ def check_loss(fleet, is_control):
     return lost_count > 0, f"{command} lost {lost_count} of {sent_count} frames"
 
 
-run_scenario(check_loss)
+run_scenario(check_loss, AdoptionFleet)

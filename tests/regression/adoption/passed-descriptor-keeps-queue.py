@@ -7,7 +7,8 @@ The first process exits while the move is armed. With --control, it keeps runnin
 import subprocess
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 100
 
@@ -21,6 +22,7 @@ def check_migration(fleet, is_control):
     arrived = TapGuest(neighbor.host, 100, mover.mac, "vnet7")
     arrived.wait_for_arrival_port()
     hypervisor = mover.host.start_process(
+        "command",
         "cat", stdin=subprocess.PIPE, pass_fds=[mover.descriptor])
     time.sleep(1)
     if not is_control:
@@ -38,4 +40,4 @@ def check_migration(fleet, is_control):
         f"{len(numbers)} of {FRAME_COUNT} frames of the downtime arrived")
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -8,7 +8,8 @@ the device has `local`.
 
 import threading
 
-from adoption_fleet import TapGuest, count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 20
 SECOND_ADDRESS = "192.0.2.102"
@@ -17,7 +18,7 @@ SECOND_ADDRESS = "192.0.2.102"
 def check_source_address(fleet, is_control):
     host, peer = fleet.create_hosts(2)
     # A learned forwarding entry would show the address too.
-    host.create_network(100, "nolearning")
+    host.create_bridge(100, "nolearning")
     local_option = f"local {peer.address}" if is_control else ""
     peer.run_shell("ip link add br100 up type bridge; ip link add vxlan100 mtu 1500 master br100 "
                    f"up type vxlan id 100 dstport 4789 {local_option}")
@@ -49,4 +50,4 @@ def check_source_address(fleet, is_control):
         f"take-over, and whether they named the address: {outcomes}")
 
 
-run_scenario(check_source_address)
+run_scenario(check_source_address, AdoptionFleet)

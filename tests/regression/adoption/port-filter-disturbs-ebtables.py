@@ -7,7 +7,8 @@ an nwfilter. A rewrite gives the rules new handles. With --control, nothing else
 
 import time
 
-from adoption_fleet import SetupError, format_network, format_vm, poll_until, run_scenario
+from adoption_setup import AdoptionFleet, format_network, format_vm
+from harness import SetupError, poll_until, run_scenario
 
 TIMEOUT_S = 10
 
@@ -24,7 +25,7 @@ def check_rewrites(fleet, is_control):
         time.sleep(2.5)
         return list_rules() == rules
 
-    fleet.apply_inventory(format_network(100), *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(format_network(100), *(format_vm(guest.port, guest) for guest in guests))
     fleet.adopt_hosts(host)
     if not poll_until(are_rules_stable, 3 * TIMEOUT_S):
         raise SetupError("the rules of an idle host keep changing")
@@ -40,4 +41,4 @@ def check_rewrites(fleet, is_control):
     return not is_repaired, f"no needless rewrite; a flushed chain is repaired: {is_repaired}"
 
 
-run_scenario(check_rewrites)
+run_scenario(check_rewrites, AdoptionFleet)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Bridge ports with their own `group_fwd_mask` forward LLDP. With --control, no host is adopted."""
 
-
-from adoption_fleet import SetupError, count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import SetupError, count_delivered, run_scenario, wait_for_delivery
 
 LLDP_MAC = "01:80:c2:00:00:0e"
 
@@ -29,4 +29,4 @@ def check_link_local_frames(fleet, is_control):
     )
 
 
-run_scenario(check_link_local_frames)
+run_scenario(check_link_local_frames, AdoptionFleet)

@@ -10,8 +10,8 @@ import multiprocessing
 import socket
 import time
 
-from adoption_fleet import (LinuxGuest, SetupError, TapGuest, enter_namespace, format_network,
-                            format_vm, run_scenario, wait_until)
+from adoption_setup import AdoptionFleet, LinuxGuest, TapGuest, format_network, format_vm
+from harness import SetupError, enter_namespace, run_scenario, wait_until
 
 UDP_SEGMENT = 103
 SEGMENT_SIZE = 1200
@@ -51,7 +51,7 @@ def check_isolation(fleet, is_control):
     host, _ = fleet.create_hosts(2)
     for each_host in fleet.hosts:
         for vni in (100, 200):
-            each_host.create_network(vni)
+            each_host.create_bridge(vni)
     sender = LinuxGuest(host, 100, "52:54:00:00:00:01", "vnet1", 1)
     # The fork comes first, so that the sender inherits no TAP descriptor.
     start_event = multiprocessing.Event()
@@ -60,9 +60,10 @@ def check_isolation(fleet, is_control):
     neighbor, outsider, mover = (TapGuest(host, vni, f"52:54:00:00:00:0{index}", f"vnet{index}")
                                  for index, vni in ((2, 100), (3, 200), (4, 200)))
     sender.run_shell(f"ip neighbour add {DESTINATION[0]} lladdr {neighbor.mac} dev eth0")
-    fleet.apply_inventory(format_network(100), format_network(200),
-                          *(format_vm(guest.port, guest)
-                            for guest in (sender, neighbor, outsider, mover)))
+    fleet.apply_entries(
+        format_network(100), format_network(200),
+        *(format_vm(guest.port, guest) for guest in (sender, neighbor, outsider, mover)),
+    )
     fleet.adopt_hosts(*fleet.hosts)
     fleet.run_overlayctl("vm", "move", mover.port, "h2", "--wait")
     start_event.set()
@@ -81,4 +82,4 @@ def check_isolation(fleet, is_control):
         "network 100")
 
 
-run_scenario(check_isolation)
+run_scenario(check_isolation, AdoptionFleet)

@@ -8,8 +8,8 @@ stopped. With --control, the host stays on this release.
 import os
 from pathlib import Path
 
-from adoption_fleet import (BIN_DIRECTORY, TapGuest, count_delivered, format_network, format_vm,
-                            poll_until, run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BIN_DIRECTORY, count_delivered, poll_until, run_scenario
 
 
 def check_delivery(fleet, is_control):
@@ -20,8 +20,9 @@ def check_delivery(fleet, is_control):
     others = [TapGuest(host, 7, f"52:54:00:00:07:0{index}", f"private{index}",
                        f"06:00:00:00:07:0{index}") for index in (1, 2)]
     rule = 'rules = [{action = "deny", source_tag = 98, destination_tag = 99}]'
-    fleet.apply_inventory(format_network(100, rule),
-                          *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(
+        format_network(100, rule), *(format_vm(guest.port, guest) for guest in guests)
+    )
     host.start_daemon(build=previous / "overlayd")
     host.run_command(previous / "overlay-adopt", "take-over", "--host", host.name,
                      "--runtime-directory", host.runtime_directory)
@@ -41,4 +42,4 @@ def check_delivery(fleet, is_control):
     return False, "all guests got 20 of 20 frames after each handover"
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -11,8 +11,9 @@ import signal
 import struct
 import time
 
-from adoption_fleet import (BROADCAST_MAC, SetupError, TapGuest, count_delivered, format_network,
-                            format_vm, parse_mac, run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import (BROADCAST_MAC, SetupError, count_delivered, parse_mac, run_scenario,
+                     wait_for_delivery)
 
 SHARED_MAC = "00:00:5e:00:01:07"
 PAYLOAD_SIZE = 3000
@@ -21,12 +22,14 @@ PAYLOAD_SIZE = 3000
 def check_delivery(fleet, is_control):
     hosts = fleet.create_hosts(2)
     for host in hosts:
-        host.create_network(100, "dev eth0")
+        host.create_bridge(100, "dev eth0")
     client, master, backup = (TapGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}")
                               for index, host in enumerate((hosts[0], *hosts), 1))
     shared = f'extra_macs = ["{SHARED_MAC}"]'
-    fleet.apply_inventory(format_network(100), format_vm("client", client),
-                          format_vm("master", master, shared), format_vm("backup", backup, shared))
+    fleet.apply_entries(
+        format_network(100), format_vm("client", client), format_vm("master", master, shared),
+        format_vm("backup", backup, shared),
+    )
     fleet.adopt_hosts(*hosts)
     for guest in (client, master):
         guest.host.run_shell(f"ip link set {guest.port} mtu 9000")
@@ -54,4 +57,4 @@ def check_delivery(fleet, is_control):
         f"frames, and the backup {len(backup.read_sequence_numbers())}")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -9,7 +9,8 @@ import concurrent.futures
 import select
 import time
 
-from adoption_fleet import run_scenario, wait_for_delivery, wait_until
+from adoption_setup import AdoptionFleet
+from harness import run_scenario, wait_for_delivery, wait_until
 
 FRAME_TIMEOUT_S = 10
 
@@ -46,4 +47,4 @@ def check_queue_changes(fleet, is_control):
     return False, f"{number} frames arrived once and in order"
 
 
-run_scenario(check_queue_changes)
+run_scenario(check_queue_changes, AdoptionFleet)

@@ -7,26 +7,19 @@ With --control, their ports have libvirt's addresses.
 
 import time
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    SetupError,
-    TapGuest,
-    count_delivered,
-    format_network,
-    format_vm,
-    run_scenario,
-)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, SetupError, count_delivered, run_scenario
 
 
 def check_rules(fleet, is_control):
     (host,) = fleet.create_hosts(1)
-    host.create_network(100)
+    host.create_bridge(100)
     first_byte = "fe" if is_control else "3a"
     guests = [
         TapGuest(host, 100, f"52:54:00:00:00:0{n}", f"vnet{n}", f"{first_byte}:54:00:00:00:0{n}")
         for n in (1, 2)
     ]
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100, 'default = "deny"'),
         *(format_vm(guest.port, guest, f'interface = "{guest.port}"') for guest in guests),
     )
@@ -46,4 +39,4 @@ def check_rules(fleet, is_control):
     )
 
 
-run_scenario(check_rules)
+run_scenario(check_rules, AdoptionFleet)

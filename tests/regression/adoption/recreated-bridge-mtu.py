@@ -7,7 +7,8 @@ adopted.
 
 import time
 
-from adoption_fleet import run_scenario
+from adoption_setup import AdoptionFleet
+from harness import run_scenario
 
 
 def get_mtu(host, device):
@@ -42,4 +43,4 @@ def check_mtus(fleet, is_control):
     )
 
 
-run_scenario(check_mtus)
+run_scenario(check_mtus, AdoptionFleet)

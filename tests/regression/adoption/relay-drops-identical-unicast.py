@@ -8,7 +8,8 @@ h3 then runs `sync`. With --control, the frames are numbered.
 import threading
 import time
 
-from adoption_fleet import TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import run_scenario, wait_for_delivery
 
 FRAME_COUNT = 2000
 
@@ -39,4 +40,4 @@ def check_unicast(fleet, is_control):
     return count != FRAME_COUNT, f"{count} of {FRAME_COUNT} frames arrived"
 
 
-run_scenario(check_unicast)
+run_scenario(check_unicast, AdoptionFleet)

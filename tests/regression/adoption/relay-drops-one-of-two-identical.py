@@ -8,7 +8,8 @@ The VM has moved from h1 to h2, and h1 relays the frames of the unmanaged h3 on 
 import subprocess
 import time
 
-from adoption_fleet import SetupError, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import SetupError, run_scenario, wait_for_delivery
 from delay_line import DelayLine
 
 PATH_DELAY_S = 0.1
@@ -27,7 +28,7 @@ def check_unicast(fleet, is_control):
     wait_for_delivery(arrived, client)
     mover.stop_guest()
     # Starting the command between the two frames would take too long.
-    editor = client.host.start_process("bridge", "-batch", "-", stdin=subprocess.PIPE,
+    editor = client.host.start_process("command", "bridge", "-batch", "-", stdin=subprocess.PIPE,
                                        stdout=subprocess.PIPE, text=True)
     time.sleep(10)
     wait_for_delivery(client, arrived)
@@ -45,4 +46,4 @@ def check_unicast(fleet, is_control):
     return count != 2, f"{count} of 2 frames arrived"
 
 
-run_scenario(check_unicast)
+run_scenario(check_unicast, AdoptionFleet)

@@ -8,7 +8,8 @@ The VM has moved from h1 to h2, and h1 relays the frames of the unmanaged h3 on 
 import threading
 import time
 
-from adoption_fleet import TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import run_scenario, wait_for_delivery
 from delay_line import DelayLine
 
 FRAME_COUNT = 2000
@@ -46,4 +47,4 @@ def check_unicast(fleet, is_control):
         f"{'in' if numbers == sorted(numbers) else 'out of'} order")
 
 
-run_scenario(check_unicast)
+run_scenario(check_unicast, AdoptionFleet)

@@ -7,7 +7,8 @@ over.
 
 import time
 
-from adoption_fleet import TapGuest, count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 20
 
@@ -36,4 +37,4 @@ def check_relay(fleet, is_control):
         f"of {FRAME_COUNT} frames, {counts} arrived after the handovers of h1 and h2")
 
 
-run_scenario(check_relay)
+run_scenario(check_relay, AdoptionFleet)

@@ -4,7 +4,8 @@
 With --control, no host restarts.
 """
 
-from adoption_fleet import run_scenario
+from adoption_setup import AdoptionFleet
+from harness import run_scenario
 from relayed_move import check_relay
 
 
@@ -17,4 +18,4 @@ def check_restarts(fleet, is_control):
     return check_relay(fleet, restart_daemon)
 
 
-run_scenario(check_restarts)
+run_scenario(check_restarts, AdoptionFleet)

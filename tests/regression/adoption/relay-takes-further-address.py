@@ -8,8 +8,8 @@ move before its deletion.
 
 import time
 
-from adoption_fleet import (TapGuest, count_delivered, format_network, format_vm, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 20
 
@@ -51,4 +51,4 @@ def check_address_reuse(fleet, is_control):
                              f"and h1 has relayed {relayed_count}")
 
 
-run_scenario(check_address_reuse)
+run_scenario(check_address_reuse, AdoptionFleet)

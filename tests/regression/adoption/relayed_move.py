@@ -2,7 +2,8 @@
 
 import time
 
-from adoption_fleet import TapGuest, count_delivered, wait_for_delivery
+from adoption_setup import TapGuest
+from harness import count_delivered, wait_for_delivery
 
 FRAME_COUNT = 20
 

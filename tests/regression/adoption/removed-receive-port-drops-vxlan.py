@@ -9,7 +9,8 @@ import contextlib
 import socket
 import time
 
-from adoption_fleet import ETHER_TYPE, enter_namespace, parse_mac, run_scenario
+from adoption_setup import ETHER_TYPE, AdoptionFleet
+from harness import enter_namespace, parse_mac, run_scenario
 
 MACS = {"h1": "52:54:00:00:00:01", "h2": "52:54:00:00:00:02"}
 
@@ -54,4 +55,4 @@ def check_delivery(fleet, is_control):
                          f"error: {host.get_status()['error']!r}")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -7,15 +7,16 @@ their VM's interface name. With --control, the sender has first sent from its VM
 
 import time
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, format_network, format_vm,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario
 
 
 def check_rules(fleet, is_control):
     guests = fleet.create_guests(1, 1)
     host = guests[0].host
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'), *(format_vm(guest.port, guest) for guest in guests)
+    )
     fleet.adopt_hosts(host)
     for guest in guests:
         guest.stop_guest()
@@ -30,4 +31,4 @@ def check_rules(fleet, is_control):
     return leaked_count != 0, f"{leaked_count} of 20 denied frames arrived"
 
 
-run_scenario(check_rules)
+run_scenario(check_rules, AdoptionFleet)

@@ -8,8 +8,8 @@ downtime, and then falls silent. The backup resumes and announces the shared add
 
 import time
 
-from adoption_fleet import (BROADCAST_MAC, SetupError, TapGuest, count_delivered, format_network,
-                            format_vm, run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, SetupError, count_delivered, run_scenario, wait_for_delivery
 
 SHARED_MAC = "00:00:5e:00:01:07"
 
@@ -17,8 +17,10 @@ SHARED_MAC = "00:00:5e:00:01:07"
 def check_failover(fleet, is_control):
     backup, client, master = fleet.create_guests(1, 2, 3)
     shared = f'extra_macs = ["{SHARED_MAC}"]'
-    fleet.apply_inventory(format_network(100), format_vm("client", client),
-                          format_vm("master", master, shared), format_vm("backup", backup, shared))
+    fleet.apply_entries(
+        format_network(100), format_vm("client", client), format_vm("master", master, shared),
+        format_vm("backup", backup, shared),
+    )
     fleet.adopt_hosts(*fleet.hosts)
     for guest in (backup, client):
         wait_for_delivery(master, guest)
@@ -44,4 +46,4 @@ def check_failover(fleet, is_control):
         f"{len(master.read_sequence_numbers())}; h2's bridge has {entries.strip()!r}")
 
 
-run_scenario(check_failover)
+run_scenario(check_failover, AdoptionFleet)

@@ -9,7 +9,8 @@ import os
 import subprocess
 import time
 
-from adoption_fleet import TapGuest, count_delivered, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import count_delivered, run_scenario
 
 
 def check_delivery(fleet, is_control):
@@ -18,6 +19,7 @@ def check_delivery(fleet, is_control):
     fleet.apply_guests(guest, client)
     fleet.adopt_hosts(*fleet.hosts)
     hypervisor = host.start_process(
+        "command",
         "bash", "-c", f"read; exec {guest.descriptor}>&-; read", stdin=subprocess.PIPE,
         pass_fds=[guest.descriptor])
     guest.stop_guest()
@@ -34,4 +36,4 @@ def check_delivery(fleet, is_control):
         f"error: {host.get_status()['error']!r}")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -4,16 +4,17 @@
 The bridge has no other port, and a local VM has rules. With --control, overlayd runs.
 """
 
-from adoption_fleet import (TapGuest, count_delivered, format_network, format_vm, poll_until,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, poll_until, run_scenario
 
 
 def check_delivery(fleet, is_control):
     guests = fleet.create_guests(1, 1)
     [host] = fleet.hosts
     host.run_shell("ip link add br9 up type bridge; ip link set br9 alias overlay-host-bridge")
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'), *(format_vm(guest.port, guest) for guest in guests)
+    )
     fleet.adopt_hosts(host)
     if not is_control:
         host.stop_daemon()
@@ -25,4 +26,4 @@ def check_delivery(fleet, is_control):
     return not is_connected, f"the guests of br9 are {'connected' if is_connected else 'cut off'}"
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -7,7 +7,8 @@ With --control, it has none.
 
 import time
 
-from adoption_fleet import TapGuest, count_delivered, format_network, format_vm, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, run_scenario
 
 
 def check_rules(fleet, is_control):
@@ -16,8 +17,10 @@ def check_rules(fleet, is_control):
     host.run_shell("ip link add br900 up type bridge")
     if not is_control:
         guests.append(TapGuest(host, 900, "52:54:00:00:09:02", "private2", "06:00:00:00:09:02"))
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          *(format_vm(guest.port, guest) for guest in guests[:2]))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'),
+        *(format_vm(guest.port, guest) for guest in guests[:2]),
+    )
     fleet.adopt_hosts(host)
     time.sleep(1)
     for guest in guests[:2]:
@@ -30,4 +33,4 @@ def check_rules(fleet, is_control):
     return count != 0, f"{count} of 40 denied frames arrived"
 
 
-run_scenario(check_rules)
+run_scenario(check_rules, AdoptionFleet)

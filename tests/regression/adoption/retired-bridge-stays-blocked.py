@@ -6,7 +6,8 @@ With --control, the bridge is re-created too.
 
 import time
 
-from adoption_fleet import count_delivered, run_scenario
+from adoption_setup import AdoptionFleet
+from harness import count_delivered, run_scenario
 
 
 def check_retired_bridge(fleet, is_control):
@@ -30,4 +31,4 @@ def check_retired_bridge(fleet, is_control):
     )
 
 
-run_scenario(check_retired_bridge)
+run_scenario(check_retired_bridge, AdoptionFleet)

@@ -10,7 +10,8 @@ import select
 import socket
 import threading
 
-from adoption_fleet import LinuxGuest, enter_namespace, poll_until, run_command, run_scenario
+from adoption_setup import AdoptionFleet, LinuxGuest
+from harness import enter_namespace, poll_until, run_command, run_scenario
 
 TIMEOUT_S = 8
 
@@ -19,14 +20,14 @@ def check_delivery(fleet, is_control):
     path_mtu = 1600 if is_control else 1400
     guests = []
     for index, host in enumerate(fleet.create_hosts(2), 1):
-        host.create_network(100)
+        host.create_bridge(100)
         guests.append(LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index))
     sender, receiver = guests
     fleet.apply_guests(*guests)
     run_command("sysctl", "-qw", "net.ipv4.ip_forward=1", "net.ipv4.conf.all.send_redirects=0",
                 "net.ipv4.conf.underlay.send_redirects=0")
     for host, peer in (fleet.hosts, fleet.hosts[::-1]):
-        run_command("ip", "route", "add", host.address, "dev", "underlay", "mtu", "lock", path_mtu)
+        run_command("ip", "route", "add", host.address, "dev", "switch", "mtu", "lock", path_mtu)
         peer.run_shell(f"ip route add {host.address} via 192.0.2.250")
     fleet.adopt_hosts(receiver.host)
     sender.run_shell(f"ping -c 1 -w 20 {receiver.ipv4}")
@@ -54,4 +55,4 @@ def check_delivery(fleet, is_control):
         f"h1 has sent {sender.host.get_status()['counters']['control_sent']} control messages")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

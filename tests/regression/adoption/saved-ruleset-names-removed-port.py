@@ -4,7 +4,8 @@
 With --control, the guest keeps running.
 """
 
-from adoption_fleet import run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import run_scenario, wait_for_delivery
 
 
 def check_reload(fleet, is_control):
@@ -20,4 +21,4 @@ def check_reload(fleet, is_control):
     return result.returncode != 0, f"nft exited {result.returncode}: {result.stderr[:200]!r}"
 
 
-run_scenario(check_reload)
+run_scenario(check_reload, AdoptionFleet)

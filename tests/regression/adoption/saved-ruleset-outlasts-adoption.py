@@ -5,16 +5,17 @@ While overlayd is down, a restarted guest must stay blocked. After the hand-back
 frame. With --control, the saved ruleset is not loaded.
 """
 
-from adoption_fleet import (TapGuest, count_delivered, format_network, format_vm, run_scenario,
-                            wait_until)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, run_scenario, wait_until
 from device_keeper import wait_for_mirror
 
 
 def check_reloads(fleet, is_control):
     sender, receiver = guests = fleet.create_guests(1, 1)
     host = sender.host
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'), *(format_vm(guest.port, guest) for guest in guests)
+    )
     fleet.adopt_hosts(host)
     wait_for_mirror(host)
     ruleset = "" if is_control else "flush ruleset\n" + host.run_shell("nft list ruleset")
@@ -31,4 +32,4 @@ def check_reloads(fleet, is_control):
         f"{denied_count} of 40 denied frames arrived, and {count} of 20 after the hand-back")
 
 
-run_scenario(check_reloads)
+run_scenario(check_reloads, AdoptionFleet)

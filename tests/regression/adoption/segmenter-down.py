@@ -3,7 +3,8 @@
 
 import time
 
-from adoption_fleet import count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 
 def check_segmenter(fleet, is_control):
@@ -24,4 +25,4 @@ def check_segmenter(fleet, is_control):
         f"{count_delivered(remote, local)} of 20 after a restart and a repeated take-over")
 
 
-run_scenario(check_segmenter)
+run_scenario(check_segmenter, AdoptionFleet)

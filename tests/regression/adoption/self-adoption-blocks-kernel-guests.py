@@ -8,7 +8,8 @@ With --control, the guests start first.
 
 import time
 
-from adoption_fleet import SetupError, TapGuest, count_delivered, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import SetupError, count_delivered, run_scenario
 
 
 def check_host(fleet, is_control):
@@ -25,7 +26,7 @@ def check_host(fleet, is_control):
     for guest in guests:
         guest.stop_guest()
     host.reboot_kernel()
-    host.create_network(100)
+    host.create_bridge(100)
     if not is_control:
         host.start_daemon()
         time.sleep(2)
@@ -38,4 +39,4 @@ def check_host(fleet, is_control):
                          f"error: {host.get_status()['error']!r}")
 
 
-run_scenario(check_host)
+run_scenario(check_host, AdoptionFleet)

@@ -7,16 +7,8 @@ about once instead of 6 times. With --control, the count of the bridge's frames 
 
 import os
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    ETHER_TYPE,
-    format_network,
-    format_vm,
-    parse_mac,
-    poll_until,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import ETHER_TYPE, AdoptionFleet, format_network, format_vm
+from harness import BROADCAST_MAC, parse_mac, poll_until, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 200
 VLAN_TAG = b"\x81\x00\x20\x07"
@@ -25,7 +17,7 @@ VLAN_TAG = b"\x81\x00\x20\x07"
 def check_broadcasts(fleet, is_control):
     sender, *receivers = guests = fleet.create_guests(1, *[2] * 8)
     denied, allowed = receivers[:2], receivers[2:]
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100, 'rules = [{ destination_tag = 9, action = "deny" }]'),
         *(format_vm(guest.port, guest, "tags = [9]" * (guest in denied)) for guest in guests),
     )
@@ -61,4 +53,4 @@ def check_broadcasts(fleet, is_control):
     )
 
 
-run_scenario(check_broadcasts)
+run_scenario(check_broadcasts, AdoptionFleet)

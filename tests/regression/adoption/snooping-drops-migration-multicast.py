@@ -12,8 +12,8 @@ import struct
 import sys
 import time
 
-from adoption_fleet import (BROADCAST_MAC, SetupError, TapGuest, parse_mac, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, SetupError, parse_mac, run_scenario, wait_for_delivery
 
 GROUP = "239.5.5.5"
 ROUTER_ALERT = bytes.fromhex("94040000")
@@ -89,4 +89,4 @@ def check_migration(fleet, is_control):
         f"{len(set(numbers))} of {DATAGRAM_COUNT} datagrams arrived, in {len(numbers)} copies")
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

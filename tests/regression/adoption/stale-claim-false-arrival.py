@@ -10,8 +10,9 @@ import socket
 import sys
 import time
 
-from adoption_fleet import (BROADCAST_MAC, ETHER_TYPE, TapGuest, count_delivered, enter_namespace,
-                            parse_mac, run_scenario, wait_for_delivery)
+from adoption_setup import ETHER_TYPE, AdoptionFleet, TapGuest
+from harness import (BROADCAST_MAC, count_delivered, enter_namespace, parse_mac, run_scenario,
+                     wait_for_delivery)
 
 MOVER_MAC = "52:54:00:00:00:07"
 
@@ -51,4 +52,4 @@ def check_armed_move(fleet, is_control):
         "of 20 left it")
 
 
-run_scenario(check_armed_move)
+run_scenario(check_armed_move, AdoptionFleet)

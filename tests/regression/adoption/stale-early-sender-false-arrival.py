@@ -9,8 +9,8 @@ With --control, overlayd is live again before the guest starts.
 import fcntl
 import time
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, format_network, format_vm,
-                            run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
 
 TUNSETPERSIST = 0x400454CB
 
@@ -18,7 +18,7 @@ TUNSETPERSIST = 0x400454CB
 def check_armed_move(fleet, is_control):
     mover, _, _, client = guests = fleet.create_guests(1, 1, 2, 3)
     first_host, second_host, _ = fleet.hosts
-    fleet.apply_inventory(format_network(100), *(format_vm(each.port, each) for each in guests))
+    fleet.apply_entries(format_network(100), *(format_vm(each.port, each) for each in guests))
     fleet.adopt_hosts(*fleet.hosts)
     mover.stop_guest()
     first_host.stop_daemon()
@@ -51,4 +51,4 @@ def check_armed_move(fleet, is_control):
         f"of 20 left it; the move has {'finished' if has_finished else 'not finished'}")
 
 
-run_scenario(check_armed_move)
+run_scenario(check_armed_move, AdoptionFleet)

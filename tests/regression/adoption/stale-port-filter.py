@@ -5,7 +5,8 @@ A ruleset that was saved before a guest started is loaded again, and then the ta
 flushed. With --control, the ruleset does not change.
 """
 
-from adoption_fleet import (TapGuest, count_delivered, poll_until, run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import count_delivered, poll_until, run_scenario, wait_for_delivery
 
 REPAIR_TIMEOUT_S = 10
 DROP_RULE = "oif ^ 1073741824 != @ports iif ^ 1073741824 == @ports drop"
@@ -34,4 +35,4 @@ def check_repair(fleet, is_control):
     return error != "", f"the table was repaired twice; h1's error: {error!r}"
 
 
-run_scenario(check_repair)
+run_scenario(check_repair, AdoptionFleet)

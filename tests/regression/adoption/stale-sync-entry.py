@@ -4,8 +4,8 @@
 With --control, they share an address that no VM had before.
 """
 
-
-from adoption_fleet import BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
 
 
 def check_shared_address(fleet, is_control):
@@ -26,4 +26,4 @@ def check_shared_address(fleet, is_control):
     )
 
 
-run_scenario(check_shared_address)
+run_scenario(check_shared_address, AdoptionFleet)

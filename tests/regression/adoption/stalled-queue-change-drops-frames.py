@@ -6,7 +6,8 @@ The port's new queue has room for them all. With --control, the stall has ended 
 
 import select
 
-from adoption_fleet import run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import run_scenario, wait_for_delivery
 from stalled_queue_change import stall_queue_change
 
 FRAME_COUNT = 12000
@@ -29,4 +30,4 @@ def check_delivery(fleet, is_control):
     return numbers != set(range(FRAME_COUNT)), f"{len(numbers)} of {FRAME_COUNT} frames arrived"
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -7,7 +7,8 @@ With --control, the stall has ended before.
 import select
 import time
 
-from adoption_fleet import run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import run_scenario, wait_for_delivery
 from stalled_queue_change import stall_queue_change
 
 FRAME_COUNT = 25
@@ -31,4 +32,4 @@ def check_order(fleet, is_control):
     return numbers != list(range(FRAME_COUNT)), f"the frames arrived as {numbers}"
 
 
-run_scenario(check_order)
+run_scenario(check_order, AdoptionFleet)

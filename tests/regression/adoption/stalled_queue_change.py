@@ -5,7 +5,7 @@ import os
 import select
 import subprocess
 
-from adoption_fleet import SetupError, wait_until
+from harness import SetupError, wait_until
 
 # The argument of the sleep that follows the start of the hold, in src/bridge/port_queues.cc.
 SLEEP_ARGUMENT = b"tv_nsec=200000}"

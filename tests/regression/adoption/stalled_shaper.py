@@ -4,7 +4,8 @@ import ctypes
 import os
 import time
 
-from adoption_fleet import BROADCAST_MAC, LIBC, SetupError, TapGuest, poll_until, wait_for_delivery
+from adoption_setup import TapGuest
+from harness import BROADCAST_MAC, LIBC, SetupError, poll_until, wait_for_delivery
 
 FRAME_COUNT = 300
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207

@@ -16,8 +16,8 @@ import sys
 import threading
 import time
 
-from adoption_fleet import (ETHER_TYPE, SetupError, enter_namespace, poll_until, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import ETHER_TYPE, AdoptionFleet
+from harness import SetupError, enter_namespace, poll_until, run_scenario, wait_for_delivery
 from delay_line import DelayLine
 
 BROADCAST_MAC = "ff:ff:ff:ff:ff:ff"
@@ -128,4 +128,4 @@ def check_delays(fleet, is_control):
     return has_bug, f"the other peers' largest delays were {delays_by_command} s"
 
 
-run_scenario(check_delays)
+run_scenario(check_delays, AdoptionFleet)

@@ -4,7 +4,10 @@
 With --control, it is not late.
 """
 
-from adoption_fleet import run_scenario
+from adoption_setup import AdoptionFleet
+from harness import run_scenario
 from stalled_shaper import check_stalled_migration
 
-run_scenario(lambda fleet, is_control: check_stalled_migration(fleet, 0 if is_control else 6))
+run_scenario(
+    lambda fleet, is_control: check_stalled_migration(fleet, 0 if is_control else 6), AdoptionFleet
+)

@@ -8,7 +8,8 @@ import select
 import signal
 import time
 
-from adoption_fleet import run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import run_scenario, wait_for_delivery
 from stalled_queue_change import stall_queue_change
 
 FRAME_COUNT = 25
@@ -34,4 +35,4 @@ def check_order(fleet, is_control):
     return numbers != list(range(FRAME_COUNT)), f"the frames arrived as {numbers}"
 
 
-run_scenario(check_order)
+run_scenario(check_order, AdoptionFleet)

@@ -5,7 +5,8 @@ The bridge belongs to another overlay, whose VXLAN devices have UDP port 8472 an
 With --control, they have another VNI.
 """
 
-from adoption_fleet import TapGuest, count_delivered, poll_until, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import count_delivered, poll_until, run_scenario, wait_for_delivery
 
 
 def check_delivery(fleet, is_control):
@@ -27,4 +28,4 @@ def check_delivery(fleet, is_control):
                       f"status: {' '.join(fleet.run_overlayctl('status').stdout.split())}")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

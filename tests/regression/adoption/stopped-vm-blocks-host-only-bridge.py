@@ -6,7 +6,8 @@ It has that VM's MAC address. With --control, the VM keeps running.
 
 import time
 
-from adoption_fleet import TapGuest, count_delivered, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import count_delivered, run_scenario
 
 
 def check_delivery(fleet, is_control):
@@ -24,4 +25,4 @@ def check_delivery(fleet, is_control):
     return count != 20, f"{count} of 20 frames crossed br900"
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -5,16 +5,17 @@ Those VMs are in a network with rules, and the guests have their MAC addresses. 
 the host's error must name the blocked port and the alias. With --control, the VMs keep running.
 """
 
-from adoption_fleet import (TapGuest, count_delivered, format_network, format_vm, poll_until,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, poll_until, run_scenario
 
 
 def check_delivery(fleet, is_control):
     vms = fleet.create_guests(1, 1)
     host = vms[0].host
     host.run_shell("ip link add br900 up type bridge")
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          *(format_vm(vm.port, vm) for vm in vms))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'), *(format_vm(vm.port, vm) for vm in vms)
+    )
     fleet.adopt_hosts(host)
     for vm in () if is_control else vms:
         vm.stop_guest()
@@ -34,4 +35,4 @@ def check_delivery(fleet, is_control):
     return not is_open or error != "", f"br900 forwards: {is_open}; the error is {error!r}"
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -6,7 +6,8 @@ With --control, `sync` does not run until the guest has left.
 
 import time
 
-from adoption_fleet import TapGuest, count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 
 def check_precopy(fleet, is_control):
@@ -26,4 +27,4 @@ def check_precopy(fleet, is_control):
     )
 
 
-run_scenario(check_precopy)
+run_scenario(check_precopy, AdoptionFleet)

@@ -6,15 +6,8 @@ With --control, the guest also announces the further address, which QEMU's RARP 
 
 import time
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    TapGuest,
-    count_delivered,
-    format_network,
-    format_vm,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
 
 FURTHER_MAC = "02:00:00:00:aa:01"
 
@@ -22,7 +15,7 @@ FURTHER_MAC = "02:00:00:00:aa:01"
 def check_sync(fleet, is_control):
     mover, client = fleet.create_guests(1, 3)
     old_host, new_host, unmanaged_host = fleet.hosts
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100),
         format_vm("client", client),
         format_vm("mover", mover, f'extra_macs = ["{FURTHER_MAC}"]'),
@@ -49,4 +42,4 @@ def check_sync(fleet, is_control):
     )
 
 
-run_scenario(check_sync)
+run_scenario(check_sync, AdoptionFleet)

@@ -6,8 +6,8 @@ With --control, the devices have no group.
 
 import json
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, format_network, format_vm,
-                            run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
 
 GROUP_ADDRESS = "239.1.1.1"
 
@@ -15,11 +15,13 @@ GROUP_ADDRESS = "239.1.1.1"
 def check_forced_sync(fleet, is_control):
     first, second = fleet.create_hosts(2)
     for host in fleet.hosts:
-        host.create_network(100, "dev eth0" if is_control else f"group {GROUP_ADDRESS} dev eth0")
+        host.create_bridge(100, "dev eth0" if is_control else f"group {GROUP_ADDRESS} dev eth0")
     sender = TapGuest(first, 100, "52:54:00:00:00:01", "vnet0")
     receiver = TapGuest(second, 100, "52:54:00:00:00:02", "vnet0")
-    fleet.apply_inventory(format_network(100), format_vm("sender", sender),
-                          format_vm("receiver", receiver), runs_sync=False)
+    fleet.apply_entries(
+        format_network(100), format_vm("sender", sender), format_vm("receiver", receiver),
+        runs_sync=False,
+    )
     # Through the group, the first host may learn the addresses that `sync` is about to replace.
     ignore_options = [f"--ignore-mac={link['address']}"
                       for link in json.loads(second.run_shell("ip -json link show"))
@@ -41,4 +43,4 @@ def check_forced_sync(fleet, is_control):
         f"and take-over exited {result.returncode}")
 
 
-run_scenario(check_forced_sync)
+run_scenario(check_forced_sync, AdoptionFleet)

@@ -8,8 +8,8 @@ host's reads the imported file. With --control, both are stopped after `take-ove
 import subprocess
 import time
 
-from adoption_fleet import (BIN_DIRECTORY, BROADCAST_MAC, TapGuest, count_delivered, format_network,
-                            format_vm, run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BIN_DIRECTORY, BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
 
 
 def stop_processes(processes):
@@ -21,15 +21,17 @@ def stop_processes(processes):
 def check_migration(fleet, is_control):
     old_host, new_host, third_host = fleet.create_hosts(3)
     for host in fleet.hosts:
-        host.create_network(100)
+        host.create_bridge(100)
     mover = TapGuest(old_host, 100, "52:54:00:00:00:01", "vnet0")
     client = TapGuest(third_host, 100, "52:54:00:00:00:02", "vnet0")
-    fleet.apply_inventory(format_network(100), format_vm("mover", mover),
-                          format_vm("client", client))
-    processes = [host.start_process(BIN_DIRECTORY / "overlay-adopt", "sync", "--host", host.name,
-                                    "--interval", 1, *options, stderr=subprocess.DEVNULL)
-                 for host, options in ((old_host, ()),
-                                       (new_host, ("--inventory", fleet.inventory_path)))]
+    fleet.apply_entries(format_network(100), format_vm("mover", mover), format_vm("client", client))
+    processes = [
+        host.start_process(
+            "command", BIN_DIRECTORY / "overlay-adopt", "sync", "--host", host.name, "--interval",
+            1, *options, stderr=subprocess.DEVNULL,
+        )
+        for host, options in ((old_host, ()), (new_host, ("--inventory", fleet.inventory_path)))
+    ]
     fleet.adopt_hosts(*fleet.hosts)
     if is_control:
         stop_processes(processes)
@@ -57,4 +59,4 @@ def check_migration(fleet, is_control):
         f"stopped; the hosts' errors are {errors}")
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -7,15 +7,8 @@ Their hypervisor sets no `fe` port address. With --control, they send before tha
 
 import time
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    TapGuest,
-    count_delivered,
-    format_network,
-    format_vm,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
 
 DATABASE_MAC = "52:54:00:00:00:01"
 WEB_MAC = "52:54:00:00:00:02"
@@ -38,12 +31,12 @@ def send_broadcasts(*guests):
 def check_restart(fleet, is_control):
     first, second = fleet.create_hosts(2)
     for host in fleet.hosts:
-        host.create_network(100)
+        host.create_bridge(100)
     database, web = start_guests(first, (DATABASE_MAC, WEB_MAC))
     client = TapGuest(second, 100, "52:54:00:00:00:03", "vnet0")
     send_broadcasts(database, web)
     # `import` writes the same `interface` keys.
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100, 'rules = [{ source_tag = 3, destination_tag = 2, action = "deny" }]'),
         format_vm("database", database, 'interface = "tap0"\ntags = [1]'),
         format_vm("web", web, 'interface = "tap1"\ntags = [2]'),
@@ -78,4 +71,4 @@ def check_restart(fleet, is_control):
     )
 
 
-run_scenario(check_restart)
+run_scenario(check_restart, AdoptionFleet)

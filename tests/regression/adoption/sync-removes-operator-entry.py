@@ -5,7 +5,8 @@ The port has `learning off flood off` and a static entry for each address of its
 --control, the entries are not sticky.
 """
 
-from adoption_fleet import SetupError, count_delivered, format_network, format_vm, run_scenario
+from adoption_setup import AdoptionFleet, format_network, format_vm
+from harness import SetupError, count_delivered, run_scenario
 
 FURTHER_MAC = "02:aa:00:00:00:01"
 
@@ -20,7 +21,7 @@ def check_sync(fleet, is_control):
         )
     if count_delivered(client, server, destination_mac=FURTHER_MAC) != 20:
         raise SetupError(f"{FURTHER_MAC} was unreachable before sync")
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100),
         format_vm("server", server, f'extra_macs = ["{FURTHER_MAC}"]'),
         format_vm("client", client),
@@ -29,4 +30,4 @@ def check_sync(fleet, is_control):
     return delivered_count != 20, f"after sync, {delivered_count} of 20 reached {FURTHER_MAC}"
 
 
-run_scenario(check_sync)
+run_scenario(check_sync, AdoptionFleet)

@@ -4,7 +4,8 @@
 Otherwise `take-over` refuses that host. With --control, the host has a VM in the network.
 """
 
-from adoption_fleet import TapGuest, run_scenario
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import run_scenario
 
 
 def check_take_over(fleet, is_control):
@@ -12,7 +13,7 @@ def check_take_over(fleet, is_control):
     for host in hosts:
         # The hosts' own stacks stay silent, so that `take-over` finds no unknown MAC address.
         host.run_shell("sysctl -qw net.ipv6.conf.default.disable_ipv6=1")
-        host.create_network(100, "group 239.1.1.1 dev eth0", "mcast_snooping 0")
+        host.create_bridge(100, "group 239.1.1.1 dev eth0", "mcast_snooping 0")
     fleet.apply_guests(*(
         TapGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}")
         for index, host in enumerate(hosts if is_control else hosts[:1], 1)))
@@ -23,4 +24,4 @@ def check_take_over(fleet, is_control):
     return result.returncode != 0, f"take-over exited {result.returncode}: {result.stderr}"
 
 
-run_scenario(check_take_over)
+run_scenario(check_take_over, AdoptionFleet)

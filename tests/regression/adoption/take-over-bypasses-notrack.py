@@ -8,7 +8,8 @@ With --control, the rule also names vxlan_receive_port.
 import socket
 import time
 
-from adoption_fleet import LinuxGuest, SetupError, enter_namespace, run_scenario
+from adoption_setup import AdoptionFleet, LinuxGuest
+from harness import SetupError, enter_namespace, run_scenario
 
 FLOW_COUNT = 1000
 MAX_NEW_ENTRY_COUNT = 100
@@ -37,7 +38,7 @@ def count_new_entries(sender, receiver):
 def check_scenario(fleet, is_control):
     guests = []
     for index, host in enumerate(fleet.create_hosts(2), 1):
-        host.create_network(100)
+        host.create_bridge(100)
         host.run_shell("sysctl -qew net.bridge.bridge-nf-call-iptables=0")
         guests.append(LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index))
     sender, receiver = guests
@@ -55,4 +56,4 @@ def check_scenario(fleet, is_control):
         f"and {kernel_count} under kernel VXLAN")
 
 
-run_scenario(check_scenario)
+run_scenario(check_scenario, AdoptionFleet)

@@ -6,7 +6,8 @@ The command refuses h1's `tos`, so the kernel keeps the traffic. With --control,
 
 import time
 
-from adoption_fleet import SetupError, run_scenario
+from adoption_setup import AdoptionFleet
+from harness import SetupError, run_scenario
 from outer_fragments import check_delivery, create_guests
 
 
@@ -25,4 +26,4 @@ def check_order(fleet, is_control):
     return check_delivery(sender, receiver, run_checks)
 
 
-run_scenario(check_order)
+run_scenario(check_order, AdoptionFleet)

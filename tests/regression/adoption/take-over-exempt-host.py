@@ -3,7 +3,8 @@
 
 import time
 
-from adoption_fleet import count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 
 def check_take_over(fleet, is_control):
@@ -28,4 +29,4 @@ def check_take_over(fleet, is_control):
         f"{counts[1]} of 20 after hand-back; the owner is {gateway.host.get_owner()}")
 
 
-run_scenario(check_take_over)
+run_scenario(check_take_over, AdoptionFleet)

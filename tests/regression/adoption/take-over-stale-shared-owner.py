@@ -6,15 +6,8 @@ With --control, overlayd is restarted before the second take-over, and so rememb
 
 import time
 
-from adoption_fleet import (
-    BROADCAST_MAC,
-    SetupError,
-    count_delivered,
-    format_network,
-    format_vm,
-    run_scenario,
-    wait_for_delivery,
-)
+from adoption_setup import AdoptionFleet, format_network, format_vm
+from harness import BROADCAST_MAC, SetupError, count_delivered, run_scenario, wait_for_delivery
 
 SHARED_MAC = "00:00:5e:00:01:01"
 
@@ -27,7 +20,7 @@ def announce_address(guest):
 def check_take_over(fleet, is_control):
     client, old_master, new_master = fleet.create_guests(1, 2, 3)
     shared_keys = f'extra_macs = ["{SHARED_MAC}"]'
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100),
         format_vm("client", client),
         format_vm("old-master", old_master, shared_keys),
@@ -55,4 +48,4 @@ def check_take_over(fleet, is_control):
     )
 
 
-run_scenario(check_take_over)
+run_scenario(check_take_over, AdoptionFleet)

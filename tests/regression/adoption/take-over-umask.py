@@ -6,8 +6,8 @@ With --control, root's umask is 022.
 
 import os
 
-from adoption_fleet import (TapGuest, count_delivered, format_network, format_vm, poll_until,
-                            run_command, run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, poll_until, run_command, run_scenario, wait_for_delivery
 
 DAEMON_USER_ID = 64123
 # Those of overlayd.service and adoption.conf.
@@ -18,17 +18,21 @@ def check_take_over(fleet, is_control):
     os.umask(0o022)
     first, second = fleet.create_hosts(2)
     for host in fleet.hosts:
-        host.create_network(100)
+        host.create_bridge(100)
     local = TapGuest(first, 100, "52:54:00:00:00:01", "vnet0")
     neighbor = TapGuest(first, 100, "52:54:00:00:00:03", "vnet1")
     remote = TapGuest(second, 100, "52:54:00:00:00:02", "vnet0")
-    fleet.apply_inventory(format_network(100, 'rules = [{ source_tag = 9, action = "deny" }]'),
-                          format_vm("local", local), format_vm("neighbor", neighbor),
-                          format_vm("remote", remote))
+    fleet.apply_entries(
+        format_network(100, 'rules = [{ source_tag = 9, action = "deny" }]'),
+        format_vm("local", local), format_vm("neighbor", neighbor), format_vm("remote", remote),
+    )
     run_command("chown", "-R", DAEMON_USER_ID, first.directory, fleet.directory / "credentials")
-    first.start_daemon(prefix=("setpriv", f"--reuid={DAEMON_USER_ID}", f"--regid={DAEMON_USER_ID}",
-                               "--clear-groups", f"--inh-caps={CAPABILITIES}",
-                               f"--ambient-caps={CAPABILITIES}"))
+    first.start_daemon(
+        wrapper=(
+            "setpriv", f"--reuid={DAEMON_USER_ID}", f"--regid={DAEMON_USER_ID}", "--clear-groups",
+            f"--inh-caps={CAPABILITIES}", f"--ambient-caps={CAPABILITIES}",
+        )
+    )
     os.umask(0o022 if is_control else 0o027)
     for _ in range(2):
         result = first.run_adopt("take-over", check=False)
@@ -50,4 +54,4 @@ def check_take_over(fleet, is_control):
         f"guest were delivered")
 
 
-run_scenario(check_take_over)
+run_scenario(check_take_over, AdoptionFleet)

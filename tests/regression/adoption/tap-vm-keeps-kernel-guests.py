@@ -8,7 +8,8 @@ of the missing VXLAN. With --control, those guests do not exist.
 
 import time
 
-from adoption_fleet import count_delivered, run_scenario
+from adoption_setup import AdoptionFleet
+from harness import count_delivered, run_scenario
 
 
 def check_host(fleet, is_control):
@@ -30,4 +31,4 @@ def check_host(fleet, is_control):
     return count != 20 or "take-over" not in error, f"{count} of 20 frames arrived; {finding}"
 
 
-run_scenario(check_host)
+run_scenario(check_host, AdoptionFleet)

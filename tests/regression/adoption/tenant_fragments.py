@@ -9,7 +9,8 @@ import struct
 import sys
 import time
 
-from adoption_fleet import TapGuest, format_network, format_vm, parse_mac, wait_for_delivery
+from adoption_setup import TapGuest, format_network, format_vm
+from harness import parse_mac, wait_for_delivery
 
 PAYLOAD_SIZE = 800
 MORE_FRAGMENTS = 0x2000
@@ -30,11 +31,13 @@ def send_fragment(sender, receiver, identification, is_first, text):
 def check_isolation(fleet, is_control, *take_over_options):
     first_pair = fleet.create_guests(1, 2)
     for host in fleet.hosts:
-        host.create_network(200)
+        host.create_bridge(200)
     pairs = (first_pair, [TapGuest(guest.host, 200, guest.mac, f"{guest.port}b")
                           for guest in first_pair])
-    fleet.apply_inventory(format_network(100), format_network(200),
-                          *(format_vm(guest.port, guest) for pair in pairs for guest in pair))
+    fleet.apply_entries(
+        format_network(100), format_network(200),
+        *(format_vm(guest.port, guest) for pair in pairs for guest in pair),
+    )
     fleet.hosts[1].run_shell(
         "sysctl -qw net.bridge.bridge-nf-call-iptables=1; nft add table inet firewall; "
         "nft 'add chain inet firewall input { type filter hook input priority 0; }'; "

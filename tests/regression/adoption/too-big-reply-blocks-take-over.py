@@ -8,7 +8,8 @@ import os
 import struct
 import time
 
-from adoption_fleet import SetupError, parse_mac, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import SetupError, parse_mac, run_scenario, wait_for_delivery
 
 REPLY_MAC = "02:4f:00:00:00:00"
 
@@ -39,4 +40,4 @@ def check_take_over(fleet, is_control):
     )
 
 
-run_scenario(check_take_over)
+run_scenario(check_take_over, AdoptionFleet)

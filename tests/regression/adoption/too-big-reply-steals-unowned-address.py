@@ -7,8 +7,8 @@ With --control, the client sends no jumbo frame.
 import os
 import struct
 
-from adoption_fleet import (TapGuest, count_delivered, format_network, format_vm, parse_mac,
-                            run_scenario, wait_for_delivery, wait_until)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, parse_mac, run_scenario, wait_for_delivery, wait_until
 
 SHARED_MAC = "00:00:5e:00:01:07"
 PACKET_SIZE = 3000
@@ -27,14 +27,16 @@ def make_packet():
 def check_delivery(fleet, is_control):
     hosts = fleet.create_hosts(2)
     for host in hosts:
-        host.create_network(100, "dev eth0")
+        host.create_bridge(100, "dev eth0")
     client, local_server, remote_server = (
         TapGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}")
         for index, host in enumerate((hosts[0], *hosts), 1))
     shared = f'extra_macs = ["{SHARED_MAC}"]'
-    fleet.apply_inventory(format_network(100), format_vm("client", client),
-                          format_vm("local-server", local_server, shared),
-                          format_vm("remote-server", remote_server, shared))
+    fleet.apply_entries(
+        format_network(100), format_vm("client", client),
+        format_vm("local-server", local_server, shared),
+        format_vm("remote-server", remote_server, shared),
+    )
     fleet.adopt_hosts(*hosts)
     for guest in (client, local_server):
         guest.host.run_shell(f"ip link set {guest.port} mtu 9000")
@@ -48,4 +50,4 @@ def check_delivery(fleet, is_control):
     return count != 20, f"the local server got {count} of 20 small frames"
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -7,7 +7,8 @@ With --control, it has no such rule.
 
 import time
 
-from adoption_fleet import count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 20
 RULESET = """table ip translation {
@@ -35,4 +36,4 @@ def check_scenario(fleet, is_control):
         f"take-over exited {exit_statuses}, and {delivered_count} of {FRAME_COUNT} frames arrived")
 
 
-run_scenario(check_scenario)
+run_scenario(check_scenario, AdoptionFleet)

@@ -7,7 +7,8 @@ device. With --control, the filter has no `flowid`.
 
 import time
 
-from adoption_fleet import count_delivered, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 
 def check_filter(fleet, is_control):
@@ -25,4 +26,4 @@ def check_filter(fleet, is_control):
         f"{count} of 20 frames arrived; h1's error: {status['error']!r}; its drops: {drops}")
 
 
-run_scenario(check_filter)
+run_scenario(check_filter, AdoptionFleet)

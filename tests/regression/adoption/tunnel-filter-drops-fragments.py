@@ -9,7 +9,8 @@ import os
 import struct
 import time
 
-from adoption_fleet import count_delivered, parse_mac, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import count_delivered, parse_mac, run_scenario, wait_for_delivery
 
 PROTOCOL_FRAGMENT, PROTOCOL_EXPERIMENT = 44, 253
 FRAGMENT_SIZE = 1448
@@ -51,4 +52,4 @@ def check_filter(fleet, is_control):
         f"{fragment_count} of 2 fragments passed class :1, and {frame_count} of 20 frames :8001")
 
 
-run_scenario(check_filter)
+run_scenario(check_filter, AdoptionFleet)

@@ -7,15 +7,16 @@ unrelated bridge when overlayd last ran. With --control, both are new.
 
 import time
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, format_network, format_vm,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario
 
 
 def check_rules(fleet, is_control):
     guests = fleet.create_guests(1, 1)
     host = guests[0].host
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          *(format_vm(guest.port, guest) for guest in guests))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'), *(format_vm(guest.port, guest) for guest in guests)
+    )
     fleet.adopt_hosts(host)
     for index, guest in enumerate(guests, 7):
         guest.stop_guest()
@@ -34,4 +35,4 @@ def check_rules(fleet, is_control):
     return count != 0, f"{count} of 20 denied frames arrived"
 
 
-run_scenario(check_rules)
+run_scenario(check_rules, AdoptionFleet)

@@ -5,7 +5,7 @@ import importlib
 import os
 import signal
 
-from adoption_fleet import Host
+from harness import Host
 from device_keeper import get_keeper_pid, wait_for_mirror
 
 stop_daemon = Host.stop_daemon

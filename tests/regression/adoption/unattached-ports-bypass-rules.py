@@ -8,8 +8,8 @@ With --control, overlayd runs and that bridge has its VXLAN device.
 
 import time
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, format_network, format_vm,
-                            run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario, wait_for_delivery
 
 
 def create_pair(host, vni, first_index, has_port_address=True):
@@ -24,10 +24,10 @@ def count_leaked(pair):
 
 def check_rules(fleet, is_control):
     host, = fleet.create_hosts(1)
-    host.create_network(100)
-    host.create_network(200)
+    host.create_bridge(100)
+    host.create_bridge(200)
     known, unidentified = create_pair(host, 100, 1), create_pair(host, 200, 3)
-    fleet.apply_inventory(
+    fleet.apply_entries(
         *(format_network(vni, 'default = "deny"') for vni in (100, 200)),
         *(format_vm(f"vm{index}", guest) for index, guest in enumerate(known + unidentified)))
     fleet.adopt_hosts(host)
@@ -59,4 +59,4 @@ def check_rules(fleet, is_control):
         f"denied frames that arrived: {leaked_counts}; another bridge lost {lost_count} of 40")
 
 
-run_scenario(check_rules)
+run_scenario(check_rules, AdoptionFleet)

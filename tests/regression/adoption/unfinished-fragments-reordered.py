@@ -5,7 +5,8 @@ The first fragments of 128 other datagrams lie between them, and the flow's next
 the last fragment. With --control, those of 100 do.
 """
 
-from adoption_fleet import run_scenario
+from adoption_setup import AdoptionFleet
+from harness import run_scenario
 from datagram_order import OrderTest, build_fragments
 
 
@@ -20,4 +21,4 @@ def check_order(fleet, is_control):
                             lambda port: build_fragments(port, 1, is_split=False))
 
 
-run_scenario(check_order)
+run_scenario(check_order, AdoptionFleet)

@@ -8,7 +8,8 @@ port appears and the guest resumes. With --control, the port is identified befor
 import signal
 import time
 
-from adoption_fleet import TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import run_scenario, wait_for_delivery
 
 FRAME_COUNT = 200
 
@@ -38,4 +39,4 @@ def check_migration(fleet, is_control):
     return lost_count > 0, f"{lost_count} of the guest's first {FRAME_COUNT} frames were lost"
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -7,7 +7,8 @@ overlayd is not stopped.
 
 import signal
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, poll_until, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, poll_until, run_scenario, wait_for_delivery
 
 ROUND_COUNT = 100
 SPOOFED_NUMBER = 9999
@@ -47,4 +48,4 @@ def check_migration(fleet, is_control):
     return bool(wrong_flows), f"flows that differ from 0 to {ROUND_COUNT - 1}: {wrong_flows}"
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

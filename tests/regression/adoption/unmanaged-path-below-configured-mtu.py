@@ -7,13 +7,14 @@ not adopted. With --no-icmp, the sender gets no ICMP.
 
 import sys
 
-from adoption_fleet import LinuxGuest, run_command, run_scenario, wait_until
+from adoption_setup import AdoptionFleet, LinuxGuest
+from harness import run_command, run_scenario, wait_until
 
 
 def check_signal(fleet, is_control):
     guests = []
     for index, host in enumerate(fleet.create_hosts(2), 1):
-        host.create_network(100)
+        host.create_bridge(100)
         guests.append(LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index))
     sender, receiver = guests
     fleet.apply_guests(*guests)
@@ -34,4 +35,4 @@ def check_signal(fleet, is_control):
             f"5 packets of 1,500 bytes got {reply_count} replies and {signal_count} signals")
 
 
-run_scenario(check_signal)
+run_scenario(check_signal, AdoptionFleet)

@@ -6,7 +6,8 @@ With --control, the answer comes after 0.2 s.
 
 import time
 
-from adoption_fleet import run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import run_scenario, wait_for_delivery
 
 FRAME_COUNT = 20
 
@@ -29,4 +30,4 @@ def check_loss(fleet, is_control):
     return lost_count > 0, f"{lost_count} of {FRAME_COUNT} frames were lost"
 
 
-run_scenario(check_loss)
+run_scenario(check_loss, AdoptionFleet)

@@ -9,7 +9,8 @@ runs `sync` 1.5 s after the arrival. It sends unicast frames and broadcasts thro
 import threading
 import time
 
-from adoption_fleet import BROADCAST_MAC, TapGuest, run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet, TapGuest
+from harness import BROADCAST_MAC, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 600
 
@@ -41,4 +42,4 @@ def check_migration(fleet, is_control):
                             f"{len(numbers)} copies; complete and in order: {is_ordered}")
 
 
-run_scenario(check_migration)
+run_scenario(check_migration, AdoptionFleet)

@@ -8,7 +8,8 @@ import json
 import threading
 import time
 
-from adoption_fleet import run_scenario
+from adoption_setup import AdoptionFleet
+from harness import run_scenario
 
 MIN_HOLD_US = 128_000
 
@@ -35,4 +36,4 @@ def check_hold(fleet, is_control):
     return min(holds_us) < MIN_HOLD_US, f"the holds took {holds_us} us"
 
 
-run_scenario(check_hold)
+run_scenario(check_hold, AdoptionFleet)

@@ -7,8 +7,8 @@ their VM's interface name. With --control, the bridge has its VXLAN device.
 
 import time
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, format_network, format_vm,
-                            run_scenario)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import BROADCAST_MAC, count_delivered, run_scenario
 
 FURTHER_MAC = "00:00:5e:00:01:01"
 UNLISTED_MAC = "52:54:00:00:09:09"
@@ -17,9 +17,11 @@ UNLISTED_MAC = "52:54:00:00:09:09"
 def check_rules(fleet, is_control):
     guests = fleet.create_guests(1, 1)
     host = guests[0].host
-    fleet.apply_inventory(format_network(100, 'default = "deny"'),
-                          format_vm("sender", guests[0], f'extra_macs = ["{FURTHER_MAC}"]'),
-                          format_vm("receiver", guests[1]))
+    fleet.apply_entries(
+        format_network(100, 'default = "deny"'),
+        format_vm("sender", guests[0], f'extra_macs = ["{FURTHER_MAC}"]'),
+        format_vm("receiver", guests[1]),
+    )
     fleet.adopt_hosts(host)
     for guest in guests:
         guest.stop_guest()
@@ -42,4 +44,4 @@ def check_rules(fleet, is_control):
     return any(leaked_counts.values()), f"denied frames that arrived: {leaked_counts}"
 
 
-run_scenario(check_rules)
+run_scenario(check_rules, AdoptionFleet)

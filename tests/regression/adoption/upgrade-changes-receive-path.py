@@ -12,8 +12,8 @@ import threading
 import time
 from pathlib import Path
 
-import adoption_fleet
-from adoption_fleet import run_scenario, wait_for_delivery
+from adoption_setup import AdoptionFleet
+from harness import run_scenario, wait_for_delivery
 
 FIREWALL = """table ip firewall {
   chain input { type filter hook input priority 0; udp dport 14789 drop; }
@@ -32,11 +32,11 @@ def check_upgrade(fleet, is_control):
     host, managed_peer, _ = fleet.hosts
     fleet.apply_guests(receiver, *senders)
     host.config_path.write_text("workers = 2\n" + host.config_path.read_text())
-    current_directory = adoption_fleet.BIN_DIRECTORY
+    current_directory = fleet.bin_directory
     if not is_control:
-        adoption_fleet.BIN_DIRECTORY = Path(os.environ["PREVIOUS_RELEASE"]).resolve()
+        fleet.bin_directory = Path(os.environ["PREVIOUS_RELEASE"]).resolve()
     fleet.adopt_hosts(host, managed_peer)
-    adoption_fleet.BIN_DIRECTORY = current_directory
+    fleet.bin_directory = current_directory
     for sender in senders:
         wait_for_delivery(sender, receiver)
     numbers, sent_count, stop_event = [], 0, threading.Event()
@@ -65,4 +65,4 @@ def check_upgrade(fleet, is_control):
         f"{[flow == sorted(flow) for flow in flows]}")
 
 
-run_scenario(check_upgrade)
+run_scenario(check_upgrade, AdoptionFleet)

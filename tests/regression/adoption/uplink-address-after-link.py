@@ -6,8 +6,8 @@ With --control, one unrelated link event follows the address.
 
 import time
 
-from adoption_fleet import (TapGuest, count_delivered, format_network, format_vm, poll_until,
-                            run_scenario, wait_for_delivery, wait_until)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, poll_until, run_scenario, wait_for_delivery, wait_until
 
 RECOVERY_TIMEOUT_S = 30
 # A new bridge port causes one more link event after the bridge's forward delay of 15 s.
@@ -17,11 +17,10 @@ FORWARD_DELAY_S = 17
 def check_uplink_recovery(fleet, is_control):
     first, second = fleet.create_hosts(2)
     for host in fleet.hosts:
-        host.create_network(100)
+        host.create_bridge(100)
     local = TapGuest(first, 100, "52:54:00:00:00:01", "vnet0")
     remote = TapGuest(second, 100, "52:54:00:00:00:02", "vnet0")
-    fleet.apply_inventory(format_network(100), format_vm("local", local),
-                          format_vm("remote", remote))
+    fleet.apply_entries(format_network(100), format_vm("local", local), format_vm("remote", remote))
     fleet.adopt_hosts(first, second)
     wait_for_delivery(remote, local)
     wait_for_delivery(local, remote)
@@ -45,4 +44,4 @@ def check_uplink_recovery(fleet, is_control):
         f"overlayd's error is {first.get_status()['error']!r}")
 
 
-run_scenario(check_uplink_recovery)
+run_scenario(check_uplink_recovery, AdoptionFleet)

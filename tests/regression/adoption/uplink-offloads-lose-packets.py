@@ -11,7 +11,8 @@ import signal
 import socket
 import threading
 
-from adoption_fleet import LinuxGuest, enter_namespace, poll_until, run_command, run_scenario
+from adoption_setup import AdoptionFleet, LinuxGuest
+from harness import enter_namespace, poll_until, run_command, run_scenario
 from guest_stream import transfer_stream
 
 SO_RCVBUFFORCE = 33
@@ -41,12 +42,12 @@ def count_datagrams(sender, receiver):
 def check_offloads(fleet, is_control):
     guests = []
     for index, host in enumerate(fleet.create_hosts(2), 1):
-        host.create_network(100)
+        host.create_bridge(100)
         guests.append(LinuxGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}", index))
     receiver, sender = guests
     host = receiver.host
     fleet.apply_guests(*guests)
-    run_command("ethtool", "-K", "to-h1", "tx", "off", "tso", "off", "tx-udp-segmentation", "off",
+    run_command("ethtool", "-K", "h1-eth0", "tx", "off", "tso", "off", "tx-udp-segmentation", "off",
                 "tx-udp_tnl-segmentation", "off", "tx-udp_tnl-csum-segmentation", "off")
     host.run_shell("ethtool -K eth0 gro on")
     fleet.adopt_hosts(*fleet.hosts)
@@ -70,4 +71,4 @@ def check_offloads(fleet, is_control):
         f"stopped, and drop_segmenter agrees: {is_counted}")
 
 
-run_scenario(check_offloads)
+run_scenario(check_offloads, AdoptionFleet)

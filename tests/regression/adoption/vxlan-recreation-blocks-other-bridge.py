@@ -9,13 +9,13 @@ no address is reused. With --control, the VXLAN device stays.
 import sys
 import time
 
-from adoption_fleet import (TapGuest, count_delivered, format_network, format_vm, run_scenario,
-                            wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import count_delivered, run_scenario, wait_for_delivery
 
 
 def create_tap_tenant(fleet, adopted, client):
     host = adopted.host
-    client.host.create_network(200)
+    client.host.create_bridge(200)
     peer = TapGuest(client.host, 200, client.mac, "vnet8")
     fleet.inventory_path.write_text(
         fleet.run_overlayctl("export").stdout + format_network(200) + format_vm("peer", peer)
@@ -59,4 +59,4 @@ def check_delivery(fleet, is_control):
         f"20 reached it; error: {host.get_status()['error']!r}")
 
 
-run_scenario(check_delivery)
+run_scenario(check_delivery, AdoptionFleet)

@@ -8,8 +8,9 @@ import socket
 import struct
 import time
 
-from adoption_fleet import (BROADCAST_MAC, TapGuest, count_delivered, enter_namespace,
-                            format_network, format_vm, parse_mac, run_scenario, wait_for_delivery)
+from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
+from harness import (BROADCAST_MAC, count_delivered, enter_namespace, parse_mac, run_scenario,
+                     wait_for_delivery)
 
 UDP_PORT = 9999
 
@@ -39,10 +40,10 @@ def count_datagrams_at_host(guest):
 
 def check_rules(fleet, is_control):
     (host,) = fleet.create_hosts(1)
-    host.create_network(100)
+    host.create_bridge(100)
     denied, database, allowed = (TapGuest(host, 100, f"52:54:00:00:00:0{index}", f"vnet{index}")
                                  for index in (1, 2, 3))
-    fleet.apply_inventory(
+    fleet.apply_entries(
         format_network(100, 'default = "deny"\nrules = [{ source_tag = 10, action = "allow" }]'),
         format_vm("denied", denied), format_vm("database", database),
         format_vm("allowed", allowed, "tags = [10]"))
@@ -60,4 +61,4 @@ def check_rules(fleet, is_control):
         f"overlayd's error is {host.get_status()['error']!r}")
 
 
-run_scenario(check_rules)
+run_scenario(check_rules, AdoptionFleet)
