@@ -450,6 +450,79 @@ TEST_F(MoveTest, ATooBigReplyThatNobodyWillPullBecomesAnEventAtOnce) {
   EXPECT_THAT(fleet.get_host(kOldHost).too_big_events, SizeIs(1));
 }
 
+TEST_F(MoveTest, FramesOfAnOutageArriveAlthoughBothVmsMoveBeforeItEnds) {
+  TestVm& moved_peer = fleet.add_vm(kOtherHost, {}, kVni, peer.mac);
+  set_guest_running(moved_peer, false);
+  schema::TableUpdate update;
+  update.set_revision(++revision);
+  schema::Vm& peer_entry = *update.add_vms();
+  peer_entry.set_vni(kVni);
+  peer_entry.set_mac(peer.mac);
+  peer_entry.set_host_address(get_address(kPeerHost));
+  protocol::arm_move(peer_entry, get_address(kOtherHost), /*is_ordered=*/true, revision);
+  fleet.apply_tables(update);
+  exchange_frames(old_port, 10);
+
+  // A fence returns the frames to the backlog, and no path passes the marker that would free them.
+  fleet.get_link(kPeerHost, kOldHost).filter = [](const Datagram& datagram) {
+    return !datagram.is_tenant_frame() && !datagram.is_message(MessageType::kMarker);
+  };
+  for (int count = 0; count < 5; ++count) {
+    send_to_vm();
+  }
+  fleet.advance(1ms);
+  set_guest_running(peer, false);
+  set_guest_running(moved_peer, true);
+  fleet.advance(500ms);
+  ASSERT_EQ(fleet.get_counter(kPeerHost, Counter::kResent), 5);
+  migrate_guest();
+  fleet.advance(100ms);
+  inbound_frames.push_back(moved_peer.make_frame(old_port.mac, 100, inbound_frames.size()));
+  fleet.send_frame(moved_peer, inbound_frames.back());
+  fleet.advance(100ms);
+  fleet.get_link(kPeerHost, kOldHost).filter = nullptr;
+  fleet.advance(3s);
+  expect_all_delivered();
+}
+
+/// kPeerHost has granted the VM's route to kNewHost, and the VM is armed to move back.
+class SecondMove : public MoveTest {
+ protected:
+  SecondMove() {
+    migrate_guest();
+    for (int step = 0; step < 3; ++step) {
+      exchange_frames(new_port, 5);
+      advance_controller();
+    }
+    protocol::arm_move(entry, get_address(kOldHost), /*is_ordered=*/true, revision + 1);
+    fleet.apply_tables(make_update());
+    fleet.apply_tables(make_host_update(kPeerHost, /*is_unmanaged=*/true, revision));
+    fleet.advance(1s);
+  }
+
+  void send_across_move() {
+    set_guest_running(new_port, false);
+    set_guest_running(old_port, true);
+    for (int count = 0; count < 20; ++count, fleet.advance(1ms)) {
+      send_from_vm(old_port);
+    }
+    fleet.advance(1s);
+  }
+};
+
+TEST_F(SecondMove, AReceiverThatIsBeingHandedBackNeedsNoGrant) {
+  send_across_move();
+  expect_all_delivered();
+}
+
+TEST_F(SecondMove, ASenderThatMissedTheReceiversAdoptionNeedsNoGrant) {
+  fleet.get_link(kPeerHost, kOldHost).blocked_formats = wire::kAllFormats;
+  fleet.get_engine(kPeerHost).apply_tables(
+      make_host_update(kPeerHost, /*is_unmanaged=*/false, revision));
+  send_across_move();
+  expect_all_delivered();
+}
+
 TEST_F(MoveTest, ASenderThatMissedTheOldHostsAdoptionRepeatsNoBroadcast) {
   TestVm& neighbor = fleet.add_vm(kOldHost);
   set_unmanaged_for_peer(kOldHost);

@@ -148,6 +148,18 @@ class UnmanagedPeer : public ArmedMove {
     }
   }
 
+  /// The last frame through kOldHost waits in another worker's socket while direct ones follow.
+  void send_across_unread_frame() {
+    fleet.get_host(kOldHost).is_other_worker_stopped = true;
+    const Buffer unread_frame = sent_frames.emplace_back(peer.make_frame(new_port.mac, 200));
+    send_stream(new_port.mac, {kNewHost});
+    Datagram datagram = encapsulate_frame(kPeerHost, kOldHost, kVxlan, kVni, unread_frame);
+    datagram.source_port = kKernelPort;
+    fleet.inject_datagram(datagram);
+    fleet.get_host(kOldHost).is_other_worker_stopped = false;
+    advance_time(100ms);
+  }
+
   /// Returns the time from the arrival until the first frame from kNewHost reaches the kernel.
   Duration send_across_move() {
     for (TestVm* port : {&old_port, &new_port}) {
@@ -249,6 +261,13 @@ TEST_F(RetiredOldHost, DirectFramesWaitForTheLastRelayedOnes) {
     send_stream(new_port.mac, {kOldHost});
   }
   send_stream(new_port.mac, {kNewHost});
+  expect_all_delivered();
+}
+
+TEST_F(RetiredOldHost, DirectFramesFollowThoseThatTheOldHostHasNotRead) {
+  // The old host has just read its backlog for another stream.
+  send_stream(wire::kBroadcastMac, {kNewHost});
+  send_across_unread_frame();
   expect_all_delivered();
 }
 
@@ -380,6 +399,32 @@ TEST_F(UnmanagedPeer, DirectFramesFollowThoseThroughTheOldHost) {
   send_stream(new_port.mac, {kOldHost});
   send_from_kernel(new_port.mac, {kOldHost});
   send_stream(new_port.mac, {kNewHost});
+  expect_all_delivered();
+}
+
+TEST_F(UnmanagedPeer, DirectFramesFollowThoseThatTheOldHostHasNotRead) {
+  record_arrival();
+  send_across_unread_frame();
+  expect_all_delivered();
+}
+
+TEST_F(UnmanagedPeer, TwoIdenticalFramesBothArriveIfTheEntryChangesBetweenThem) {
+  record_arrival();
+  send_from_kernel(new_port.mac, {kOldHost, kNewHost});
+  sent_frames.push_back(sent_frames.back());
+  advance_time(100ms);
+  expect_all_delivered();
+}
+
+TEST_F(UnmanagedPeer, ItsAdoptionDuringAPartitionRepeatsNoBroadcast) {
+  fleet.get_link(kOldHost, kNewHost).blocked_formats = wire::kAllFormats;
+  migrate_guest();
+  advance_time(10ms);
+  send_stream(wire::kBroadcastMac, {kOldHost, kNewHost});
+  fleet.apply_tables(make_host_update(kPeerHost, /*is_unmanaged=*/false, revision));
+  advance_time(3s);
+  fleet.get_link(kOldHost, kNewHost).blocked_formats = 0;
+  advance_time(1s);
   expect_all_delivered();
 }
 

@@ -15,6 +15,12 @@ std::optional<ValidatedFrame> parse_frame(const std::string& bytes, size_t max_s
   return ValidatedFrame::from_bytes({reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()});
 }
 
+/// True if the kernel of the host of `source` may have sent frames that arrived after `time`.
+bool was_unmanaged(MoveContext& moves, const Vm& source, protocol::Time time) {
+  const Peer* peer = moves.tables.find_peer(source.host);
+  return is_on_unmanaged_host(source) || (peer != nullptr && peer->get_kernel_frames_end() > time);
+}
+
 }  // namespace
 
 bool Arrival::is_sending(wire::MacAddress source) const {
@@ -87,16 +93,18 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
       ++moves_.engine.counters[kDropLateAfterMove];
       continue;
     }
-    if (const wire::Ipv4Address host =
-            moves_.find_flooding_host(vm_, frame->bytes, received.sender_mac())) {
-      if (moves_.engine.config.runtime_record->find_entry(
-              make_direct_flood_key(vm_.key, version_, host))) {
+    const Vm* source = moves_.tables.find_vm(
+        {vm_.key.vni, received.sender_mac() != 0 ? received.sender_mac() : frame->source});
+    const bool may_be_flooded = source != nullptr && was_unmanaged(moves_, *source, arrived_at_);
+    if (may_be_flooded && wire::is_multicast(frame->destination)) {
+      if (is_on_unmanaged_host(*source) &&
+          moves_.engine.config.runtime_record->find_entry(
+              make_direct_flood_key(vm_.key, version_, source->host))) {
         continue;
       }
       moves_.shared.broadcast_copies.add_pulled_copy(vm_.key, frame->bytes, moves_.engine.now);
       has_flooded_copies = true;
-    } else if (!received.is_signal() &&
-               moves_.find_unmanaged_sender(vm_, frame->bytes, received.sender_mac()) != 0 &&
+    } else if (may_be_flooded && !received.is_signal() && is_on_unmanaged_host(*source) &&
                !moves_.shared.unicast_copies.admit_pulled_copy(vm_.key, frame->bytes,
                                                                moves_.engine.now)) {
       continue;

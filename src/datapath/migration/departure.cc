@@ -20,7 +20,11 @@ constexpr uint64_t kMaxBatchCount = 1 << 20;
 }  // namespace
 
 void Departure::on_pull(const wire::MoveMessage& message) {
-  event_count_ = event_count_.value_or(moves_.shared.get_published_count());
+  // A sync covers the frames that any worker has read before the pull.
+  if (!event_count_ ||
+      message.pull_request().sync_id() != writer_.get_state().request().sync_id()) {
+    event_count_ = moves_.shared.get_published_count();
+  }
   pull_attempt_ = message.attempt();
   writer_.on_pull(message.pull_request());
 }

@@ -32,7 +32,7 @@ class Departure {
   Vm& vm_;
   OutgoingRoutes& outgoing_;
   protocol::TransferWriter writer_;
-  /// After these events, every worker knows of the departure.
+  /// After these events, every worker knows of the departure and of the latest sync.
   std::optional<uint64_t> event_count_;
   /// When the frames under the leases from before the departure are gone. Host 0 stands for all.
   std::map<wire::Ipv4Address, protocol::Time> lease_end_times_;

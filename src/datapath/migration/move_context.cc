@@ -73,25 +73,14 @@ void MoveContext::direct_held_broadcasts(const Vm& member, wire::Ipv4Address hos
   peer->direct_held_broadcasts(member.key.vni, macs);
 }
 
-void MoveContext::release_frames_for(const Vm& vm) {
+void MoveContext::release_frames_for(const Vm& vm, const std::set<VmKey>& kept_sources) {
   const auto is_for_vm = [&](const HeldFrame& frame) {
-    return tables.has_address(vm, {frame.owner.vni, wire::get_addressed_vm(frame.get_bytes())});
+    return !kept_sources.contains(frame.owner) &&
+           tables.has_address(vm, {frame.owner.vni, wire::get_addressed_vm(frame.get_bytes())});
   };
   if (vm.peer != nullptr) {
     vm.peer->take_frames(is_for_vm, released);
   }
-}
-
-wire::Ipv4Address MoveContext::find_flooding_host(const Vm& vm, wire::Bytes frame,
-                                                  wire::MacAddress sender) const {
-  return wire::is_multicast(wire::load_mac(frame.data())) ? find_unmanaged_sender(vm, frame, sender)
-                                                          : 0;
-}
-
-wire::Ipv4Address MoveContext::find_unmanaged_sender(const Vm& vm, wire::Bytes frame,
-                                                     wire::MacAddress sender) const {
-  const Vm* source = tables.find_vm({vm.key.vni, sender != 0 ? sender : wire::load_mac(&frame[6])});
-  return source != nullptr && is_on_unmanaged_host(*source) ? source->host : 0;
 }
 
 void MoveContext::publish_event(wire::Ipv4Address sender, wire::MoveMessage message) {

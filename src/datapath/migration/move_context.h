@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <random>
+#include <set>
 
 #include "datapath/tables.h"
 #include "protocol/migration/transfer.h"
@@ -74,15 +75,9 @@ struct MoveContext {
   wire::LaneSet advance_flush(wire::Ipv4Address host, Flush& flush);
   /// Replaces the network's held broadcasts for `host` with a copy for each of its VMs.
   void direct_held_broadcasts(const Vm& member, wire::Ipv4Address host);
-  /// Moves the frames for `vm` from its host's hold queues to `released`.
-  void release_frames_for(const Vm& vm);
-  /// The unmanaged host that has sent the queued `frame` for `vm`, or 0. `sender` is its VM, or 0
-  /// if it is from a primary address.
-  wire::Ipv4Address find_unmanaged_sender(const Vm& vm, wire::Bytes frame,
-                                          wire::MacAddress sender) const;
-  /// The same, but 0 unless `frame` is a broadcast.
-  wire::Ipv4Address find_flooding_host(const Vm& vm, wire::Bytes frame,
-                                       wire::MacAddress sender) const;
+  /// Moves the frames for `vm` from its host's hold queues to `released`, except those that are
+  /// from one of `kept_sources`.
+  void release_frames_for(const Vm& vm, const std::set<VmKey>& kept_sources = {});
   void schedule_update(protocol::Time time) { deadline = std::min(deadline, time); }
 
   void publish_event(wire::Ipv4Address sender, wire::MoveMessage message);

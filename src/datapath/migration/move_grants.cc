@@ -28,6 +28,14 @@ bool is_obsolete(const wire::Grant& grant, const Vm* destination, const Vm* sour
          (get_owned_lanes(grant, source->host) | get_owned_lanes(grant, 0)) != wire::kAllLanes;
 }
 
+/// A sender that takes this host for unmanaged neither announces the arrival of `source` nor asks
+/// for a grant. One whose tables miss the adoption learns of it from its next lease request.
+bool may_send_without_grant(const Context& engine, const Vm& source, wire::Ipv4Address sender) {
+  return (engine.is_unmanaged ||
+          engine.now - protocol::kFormatCloseDelay < engine.kernel_received_until) &&
+         (sender == source.host || sender == source.placement.get_next().host);
+}
+
 }  // namespace
 
 const wire::Grant& MoveGrants::get_grant(const Vm& destination, wire::MacAddress source) const {
@@ -87,7 +95,8 @@ bool MoveGrants::admits_frame(wire::Ipv4Address sender, const Vm& source, const 
   if ((lanes & get_owned_lanes(grant, sender)) != 0) {
     return true;
   }
-  if ((lanes & get_owned_lanes(grant, 0)) == 0 && sender != source.placement.get_unordered_host()) {
+  if ((lanes & get_owned_lanes(grant, 0)) == 0 && sender != source.placement.get_unordered_host() &&
+      !may_send_without_grant(moves_.engine, source, sender)) {
     return false;
   }
   // The lane has no owner: the sender has not heard of a move, or a reboot has lost its grant.

@@ -107,7 +107,10 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
     // A shared broadcast could otherwise reach the VM on both hosts or on neither.
     moves_.direct_held_broadcasts(vm, vm.host);
     moves_.direct_held_broadcasts(vm, new_host);
-    moves_.release_frames_for(vm);
+    // A fence can return frames after their source has left. They follow `vm` through its old host.
+    moves_.release_frames_for(vm, placement.get_current().previous_host == vm.host
+                                      ? list_departed_sources()
+                                      : std::set<VmKey>());
   }
   if (discards_broadcasts) {
     moves_.release_frames_for(vm);
@@ -155,6 +158,17 @@ void Moves::on_placement_changing(Vm& vm, const protocol::Placement& placement) 
   if (!placement.is_moving()) {
     moving_vms_.erase(vm.key);
   }
+}
+
+std::set<VmKey> Moves::list_departed_sources() const {
+  std::set<VmKey> sources;
+  for (const VmKey key : moving_vms_) {
+    if (const auto port = ports_.find(key);
+        port != ports_.end() && port->second.has_passed_on_frames()) {
+      sources.insert(key);
+    }
+  }
+  return sources;
 }
 
 void Moves::reclaim_frames(const Vm& vm, bool includes_broadcasts) {
@@ -426,6 +440,23 @@ void Moves::dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& 
   }
 }
 
+bool Moves::has_unmanaged_drain() {
+  bool has_drain = false;
+  for (const auto& [sender, message] : events_) {
+    const Vm* vm = moves_.tables.find_vm({message->vni(), message->vm().mac()});
+    if (vm != nullptr && message->has_pull_request()) {
+      const uint64_t sync_id = message->pull_request().sync_id();
+      has_drain |= std::exchange(sync_id_, sync_id) != sync_id &&
+                   std::ranges::any_of(vm->network->vms, [](const auto& entry) {
+                     return is_on_unmanaged_host(*entry.second);
+                   });
+    } else if (vm != nullptr && message->has_location_nonce()) {
+      has_drain |= vm->placement.has_relay_host(moves_.get_address());
+    }
+  }
+  return has_drain;
+}
+
 void Moves::update_moves() {
   Context& engine = moves_.engine;
   moves_.deadline = protocol::kNever;
@@ -433,7 +464,8 @@ void Moves::update_moves() {
     moves_.shared.take_events(engine.config.worker_index, events_);
   }
   // After a pause, the events may give up frames that are still in this worker's sockets.
-  if (!events_.empty() && engine.now - backlog_read_at_ > kMinBacklogReadInterval) {
+  if (backlog_token_ || has_unmanaged_drain() ||
+      (!events_.empty() && engine.now - backlog_read_at_ > kMinBacklogReadInterval)) {
     if (!moves_.forwarder.read_uplink_backlog(backlog_token_)) {
       moves_.schedule_update(engine.now + kBacklogPollInterval);
       return;

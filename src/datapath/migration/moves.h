@@ -97,12 +97,17 @@ class Moves final : public VmListener, public MessageHandler {
   void learn_location(VmKey key, const protocol::Location& location);
   /// Ignores `move` unless the tables have it.
   void restore_retirement(const schema::MoveReport& move);
+  /// True if the answer to one of `events_` must follow the frames of unmanaged hosts that have
+  /// reached this host. Their kernels send no marker behind them.
+  bool has_unmanaged_drain();
   /// Applies and returns `events_`.
   std::vector<MoveEvent> apply_events();
   void dispatch_message(wire::Ipv4Address sender, const wire::MoveMessage& message);
   /// Answers a location request, and corrects an outdated location in any other message.
   void answer_location(wire::Ipv4Address sender, const wire::MoveMessage& message,
                        const wire::VmLocation& location);
+  /// The departed VMs whose held frames can only be sent to the hosts that they wait for.
+  std::set<VmKey> list_departed_sources() const;
   /// Forwards again what this worker's ports have put into the queue of `vm`.
   void reclaim_frames(const Vm& vm, bool includes_broadcasts);
   void forward_released_frames();
@@ -124,6 +129,8 @@ class Moves final : public VmListener, public MessageHandler {
   std::vector<MoveEvent> events_;
   std::optional<uint64_t> backlog_token_;
   protocol::Time backlog_read_at_ = protocol::kDistantPast;
+  /// That of the last pull that has_unmanaged_drain() has seen.
+  uint64_t sync_id_ = 0;
 };
 
 }  // namespace overlay::datapath

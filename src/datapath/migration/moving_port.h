@@ -21,6 +21,8 @@ class MovingPort {
   void on_message(wire::Ipv4Address sender, const wire::MoveMessage& message);
   void update_moves();
   schema::MoveProgress get_progress() const;
+  /// The guest has left, and its new host takes no further frame of it from this one.
+  bool has_passed_on_frames() const { return departure_ && departure_->has_started(); }
   const OutgoingRoutes& get_routes() const { return outgoing_; }
 
   void save(state::MovingPort& saved, HeldFrameCodec& codec);
