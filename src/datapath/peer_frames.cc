@@ -294,7 +294,7 @@ void Peer::resend_frames(const paths::LastFrame& last_frame, Time last_delivery,
     max_size = std::max<size_t>(max_size, copy.outer_size);
     if ((repair_sender_ != nullptr && !repair_sender_->on_tail_lost(path, copy)) ||
         context_.sent_packets.is_forgotten(source.vni, copy.sent_at)) {
-      return;
+      return false;
     }
     ++context_.counters[kResent];
     std::vector<uint8_t> bytes(copy.get_bytes().begin(), copy.get_bytes().end());
@@ -310,6 +310,7 @@ void Peer::resend_frames(const paths::LastFrame& last_frame, Time last_delivery,
                                       copy.encapsulation->shared_from_this(), copy.sent_at)
                   : pool.allocate(lost.frame, copy.encapsulation->shared_from_this(), source,
                                   copy.sent_at));
+    return true;
   };
   const Time start_time = context_.lane_record.get_start_time();
   const Time resend_start = std::max(drained_until, context_.now - kMaxHoldTime);

@@ -72,5 +72,14 @@ TEST_P(SlowFormat, NoFrameIsFencedTwice) {
 
 INSTANTIATE_TEST_SUITE_P(Rates, SlowFormat, ::testing::Range(80, 600, 35));
 
+TEST_F(LongDelay, FramesArriveIfTheOnlyFormatTakesLongerThanThePacketLifetime) {
+  fleet.set_stage(1, STAGE_LEGACY);
+  send_stream(7s, 100ms);
+  forward_link.delays[kVxlan] = 2300ms;
+  send_stream(1s, 100ms);
+  fleet.advance(12s);
+  expect_all_delivered();
+}
+
 }  // namespace
 }  // namespace overlay::testing

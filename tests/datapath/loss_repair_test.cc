@@ -85,6 +85,21 @@ TEST_F(LossRepairTest, LastNumberedFrameIsRepairedAmidFramesOfAnotherNetwork) {
   EXPECT_EQ(plain_receiver.received_frames, plain_frames);
 }
 
+TEST_F(LossRepairTest, FenceAfterAnOvertakenRepairThatWasTooBigKeepsItsSignal) {
+  send_frame(1400);
+  fleet.advance(100ms);
+  forward_link.mtu = 1300;
+  send_frame(1400);
+  forward_link.blocked_formats = wire::kAllFormats;
+  send_plain_frame();
+  forward_link.blocked_formats = 0;
+  fleet.advance(3s);
+  ASSERT_GT(fleet.get_counter(0, Counter::kFences), 0);
+  EXPECT_EQ(fleet.get_counter(0, Counter::kTooBig) + fleet.get_counter(0, Counter::kTooBigLate) +
+                fleet.get_counter(0, Counter::kTooBigSuspected),
+            1);
+}
+
 TEST_F(LossRepairTest, FenceAfterAnOvertakenRepairRepeatsNoFrame) {
   for (const bool is_repair_last : {false, true}) {
     send_dropped_frame();

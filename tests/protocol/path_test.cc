@@ -58,6 +58,16 @@ TEST_F(SinglePath, OutdatedFenceReportsDoNotPostponeAFence) {
   EXPECT_EQ(path.get_fence_time({.needs_drain = true}, session), now + kPathTimeout);
 }
 
+TEST_F(SinglePath, TheFenceOfACrashedProcessesFramesAllowsForClockDrift) {
+  state::Path saved;
+  saved.set_last_sent(write_time(now));
+  saved.set_drained_until(write_time(kDistantPast));
+  saved.set_health(static_cast<uint32_t>(Path::Health::kDead));
+  path.restore(saved, kLinkMtu, now);
+  EXPECT_EQ(path.get_fence_time({.needs_drain = true}, session),
+            now + add_drift_margin(kPathTimeout));
+}
+
 TEST_F(SinglePath, AHandoverKeepsTheFailureTimeThatReplacementPathsAreTestedAgainst) {
   send_markers({.needs_answer = true});
   session.on_reply({.type = wire::MessageType::kLeaseReply, .nonce = to_nonce(now)}, false, now);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/leases/request_sink.h"
+
 namespace overlay::protocol {
 namespace {
 
@@ -95,6 +97,26 @@ TEST_F(ResponderTest, AnMappingThatWasToldToBeginIsNotFenced) {
   mapping.set_mapping(1);
   EXPECT_FALSE(peer.fence_earlier_mappings(0, mapping, early_issue_time, now));
   EXPECT_EQ(peer.get_worker(0, now).paths.get_fenced_paths(), 0);
+}
+
+TEST_F(ResponderTest, OnlyALaterMarkerVoidsTheFenceRequestOfALossyPath) {
+  const Time issued_at = now += 1ms;
+  const Time sender_time(5h);
+  wire::ControlMessage marker = {.type = wire::MessageType::kMarker, .incarnation = 7};
+  InboundPaths& inbound = peer.get_worker(0, now).paths;
+  inbound.on_request(marker, now);
+  marker.nonce = to_nonce(sender_time);
+  inbound.on_marker(marker, issued_at, now += 500ms);
+  const auto request_fence = [&](Time requested_at) {
+    paths::FenceRequest request;
+    request.set_paths(1);
+    request.set_lossy_paths(1);
+    paths::Status status;
+    inbound.fence_silent_paths(request, requested_at, issued_at, now, status);
+    return inbound.get_fenced_paths() != 0;
+  };
+  EXPECT_FALSE(request_fence(sender_time - 1ms));
+  EXPECT_TRUE(request_fence(sender_time + 1ms));
 }
 
 TEST_F(ResponderTest, AssumesThatItsPredecessorGrantedEveryFormat) {

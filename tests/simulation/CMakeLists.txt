@@ -50,6 +50,12 @@ add_simulation_test(fast_path_receipts --seed 1042 --fast-path --exclude-faults 
 add_simulation_test(fast_path_overtaking --seed 960 --fast-path --exclude-faults mtu,mtu-dip)
 # Two frames swap in a kernel, which must not leave every later count one short.
 add_simulation_test(fast_path_swap --seed 1075 --fast-path --exclude-faults mtu,mtu-dip)
+# A kernel reorders a burst that has frames of the sender's predecessor (305, 2043, 2736), a marker
+# arrives in one burst with a much older frame (1379), and a path reorders without a loss (914).
+foreach(seed 305 914 1379 2043 2736)
+  add_simulation_test(fast_path_burst_${seed} --seed ${seed}
+    --fast-path --faults stage,restart-in-flight,delay)
+endforeach()
 # A restarted sender's fence names a late frame of its predecessor.
 add_simulation_test(fence_after_late_predecessor --seed 86014569)
 # A filtered path has frames without copies, which are older than a packet's lifetime.

@@ -19,6 +19,8 @@ using protocol::visit_paths;
 
 /// The limit for a peer that acknowledges nothing, and for the copies that a handover passes on.
 constexpr size_t kSmallCapacityBytes = size_t{4} << 20;
+/// The same for an unmanaged peer's copies, which fill that limit under any steady traffic.
+constexpr size_t kSavedUnleasedBytes = size_t{1} << 20;
 /// Counts that differ by more have different seeds.
 constexpr int32_t kMaxCountDistance = 1 << 24;
 /// Bounds the work for an ICMP error, which anyone can forge.
@@ -146,6 +148,16 @@ void DeliveryTracker::set_base(PathLog& log, const DeliveryReport& report) {
   log.base = std::min(log.base, log.ring.head == nullptr ? Base::kExact : Base::kVerified);
 }
 
+Time DeliveryTracker::update_settled_time(PathLog& log, Time marker_time, Time now) {
+  // A queue that drains can deliver a marker together with much older frames. Only the reply to an
+  // earlier marker shows how long ago those have reached the receiver.
+  if (marker_time - kOffloadQueueTime >= log.marker_replied_at) {
+    log.dequeued_until = std::exchange(log.marker_time, marker_time);
+    log.marker_replied_at = now;
+  }
+  return std::min(marker_time - kPathTimeout, log.dequeued_until);
+}
+
 std::optional<DeliveryTracker::Position> DeliveryTracker::find_position(
     const PathLog& log, const DeliveryReport& report, Time last_delivery, bool is_final) {
   const SentRing& ring = log.ring;
@@ -189,17 +201,21 @@ SizeLosses::Evidence DeliveryTracker::explain_mismatch(PathLog& log, const Deliv
     has_found_gap_ |= !report.is_counted();
     return {};
   }
-  if (sent_at - kPathTimeout > std::exchange(log.mismatched_at, sent_at)) {
-    log.recent_missing_count = 0;
+  if (sent_at - kPathTimeout > log.mismatched_at &&
+      std::exchange(log.recent_missing_count, 0) != 0) {
+    log.lost_at = log.mismatched_at;
   }
+  log.mismatched_at = sent_at;
   if (std::cmp_greater(new_count, position.ring_frame_count)) {
     // These are late frames that earlier counts have lacked, or frames from behind `position`. In
-    // the path's first report, they are taken for the last ones of the previous process.
+    // an inherited path's first report, they are taken for the last ones of the previous process.
     const uint32_t excess_count = new_count - position.ring_frame_count;
-    advance_time(log.overtaken_until,
-                 excess_count > log.recent_missing_count && log.acknowledged_until != kDistantPast
-                     ? last_delivery
-                     : kDistantPast);
+    const bool may_be_inherited = log.acknowledged_until == kDistantPast &&
+                                  ring.head->sent_at - kMaxHoldTime <
+                                      lanes_.get_path(report.get_path()).get_inherited_until();
+    if (excess_count > log.recent_missing_count && !may_be_inherited) {
+      advance_time(log.overtaken_until, last_delivery);
+    }
     log.recent_missing_count -= std::min(excess_count, log.recent_missing_count);
     return {};
   }
@@ -229,6 +245,25 @@ uint32_t DeliveryTracker::count_early_frames(const PathLog& log, const DeliveryR
   return excess_count > 0 && excess_count <= later_count ? excess_count : 0;
 }
 
+Time DeliveryTracker::find_ambiguous_time(const PathLog& log, const DeliveryReport& report,
+                                          const Position& position) {
+  const SentRing& ring = log.ring;
+  const SentPacket* packet = position.packet;
+  if (log.offloaded_at < ring.head->sent_at) {
+    return kDistantPast;
+  }
+  if (!is_count_ahead(ring, report)) {
+    return packet->sent_at + kOffloadQueueTime;
+  }
+  // The excess consists of the previous process's frames, or of those behind `position`.
+  int64_t excess_count =
+      int64_t{*report.get_count() - *ring.base_count} - position.ring_frame_count;
+  for (; excess_count > 0 && packet->next != nullptr; excess_count -= packet->frame_count) {
+    packet = packet->next;
+  }
+  return packet != position.packet ? packet->sent_at : kDistantPast;
+}
+
 bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& report,
                                           Time last_delivery, bool is_final, Time arrival_time) {
   SentRing& ring = log.ring;
@@ -243,6 +278,7 @@ bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& re
   uint32_t early_count = 0;
   if (!ring.base_count || *ring.base_count + position->ring_frame_count != report.get_count()) {
     early_count = count_early_frames(log, report, *position);
+    advance_time(log.ambiguous_until, find_ambiguous_time(log, report, *position));
     const SizeLosses::Evidence evidence =
         explain_mismatch(log, report, *position, last_delivery, arrival_time);
     for (SentPacket* packet = ring.head; packet != &last; packet = packet->next) {
@@ -258,7 +294,8 @@ bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& re
                                        : Base::kUnverified;
   log.acknowledged_key = position->is_verified ? report.get_key() : DeliveryReport::Key{};
   log.acknowledged_until = last.sent_at;
-  for (Time* time : {&ring.uncopied_until, &ring.uncopied_tcp_until, &log.overtaken_until}) {
+  for (Time* time : {&ring.uncopied_until, &ring.uncopied_tcp_until, &log.overtaken_until,
+                     &log.ambiguous_until}) {
     *time = (*time <= last.sent_at && is_whole) || position->is_end_of(ring) ? kDistantPast : *time;
   }
   ring.base_count = report.get_count();
@@ -385,6 +422,14 @@ protocol::MarkerVerdict DeliveryTracker::on_marker_report(const paths::LastFrame
   const bool is_found =
       acknowledge_packets(log, report, follows_all_frames ? marker_time : now, follows_all_frames);
 
+  if (const Time time = std::min(log.ambiguous_until, marker_time);
+      ring.head != nullptr && ring.head->sent_at <= time) {
+    // The marker has followed these frames, so no fence will discard them.
+    abandon_packets(report.get_path(), time);
+    store_.free_packets(ring, ring.find_packet_after(time));
+    ring.base_count = report.get_count();
+    log.base = Base::kUnverified;
+  }
   const bool names_predecessor_frame =
       !is_found && report.has_key() && log.acknowledged_until == kDistantPast &&
       log.offloaded_at == kDistantPast && ring.uncopied_until == kDistantPast &&
@@ -395,7 +440,7 @@ protocol::MarkerVerdict DeliveryTracker::on_marker_report(const paths::LastFrame
   }
 
   // A marker can overtake a frame inside either kernel, so only the count proves its arrival.
-  const Time settled_until = marker_time - kPathTimeout;
+  const Time settled_until = update_settled_time(log, marker_time, now);
   const bool is_offloaded = log.offloaded_at > settled_until;
   if (is_offloaded && (has_uncounted_packet(ring, settled_until, marker_time) ||
                        (log.recent_missing_count != 0 && log.mismatched_at > settled_until))) {
@@ -436,9 +481,10 @@ bool DeliveryTracker::on_fence_report(const paths::LastFrame& last_frame, Time l
   PathLog& log = get_log(report.get_path());
   // The path is FIFO, so nothing behind its last delivered frame has arrived.
   const bool is_found = acknowledge_packets(log, report, last_delivery, /*is_final=*/true);
+  const Time lost_at = log.recent_missing_count != 0 ? log.mismatched_at : log.lost_at;
   if (log.offloaded_at >= log.acknowledged_until &&
-      log.mismatched_at > log.acknowledged_until - protocol::kSilenceDuration) {
-    // On a path that loses or reorders frames, one of each can leave the count as expected.
+      lost_at > log.acknowledged_until - protocol::kSilenceDuration) {
+    // On a path that loses frames, one loss and one reordering can leave the count as expected.
     advance_time(log.overtaken_until, log.acknowledged_until + kOffloadReorderTime);
   }
   // A frame of the previous process precedes all copies. That is relied on only while the path can
@@ -458,10 +504,11 @@ bool DeliveryTracker::on_fence_report(const paths::LastFrame& last_frame, Time l
   for (SentPacket* packet = log.ring.head; packet != nullptr; packet = packet->next) {
     is_lost |= packet == first_lost;
     const bool is_certain = is_lost && packet->sent_at > log.overtaken_until;
-    if (is_certain && packet->has_body() && packet->sent_at > resend_start) {
-      on_loss(*packet);
-    } else {
+    if (!is_certain || !packet->has_body() || packet->sent_at <= resend_start) {
       size_losses_.add_packet(report.get_path(), *packet, {.is_certain = is_certain});
+    } else if (!on_loss(*packet)) {
+      // A repair may have delivered the frame without a count, so only its receipt can tell.
+      size_losses_.add_packet(report.get_path(), *packet, {});
     }
   }
   store_.free_packets(log.ring, nullptr);
@@ -478,7 +525,8 @@ void DeliveryTracker::save(state::DeliveryTracker& saved, HeldFrameCodec& codec)
     const SentRing& ring = log.ring;
     // More copies would prolong the handover's pause.
     bool is_copied = ring.head == nullptr || ring.is_pinned ||
-                     (!session_.is_unleased() && store_.get_used_bytes() <= kSmallCapacityBytes);
+                     store_.get_used_bytes() <=
+                         (session_.is_unleased() ? kSavedUnleasedBytes : kSmallCapacityBytes);
     for (const SentPacket* packet = ring.head; packet != nullptr && is_copied;
          packet = packet->next) {
       is_copied = packet->has_body();
@@ -551,7 +599,8 @@ void DeliveryTracker::restore(const state::DeliveryTracker& saved, const HeldFra
                          .frame_size = static_cast<uint32_t>(frame.bytes.size()),
                          .outer_size = static_cast<uint16_t>(saved_copy.outer_size()),
                          .lane = static_cast<uint8_t>(saved_copy.lane()),
-                         .is_offloaded = saved_copy.is_offloaded()},
+                         .is_offloaded = saved_copy.is_offloaded(),
+                         .is_unleased = session_.is_unleased()},
                         frame);
     }
   }

@@ -24,7 +24,8 @@ class HeldFrameCodec;
 /// Where a report fits several frames, the newest counts as delivered, so that none arrives twice.
 class DeliveryTracker {
  public:
-  using LossHandler = std::function<void(const SentPacket&)>;
+  /// Returns false if the frame is not sent again.
+  using LossHandler = std::function<bool(const SentPacket&)>;
 
   DeliveryTracker(SentPacketStore& store, SizeLosses& size_losses,
                   const protocol::PeerSession& session, const protocol::LaneTable& lanes,
@@ -162,6 +163,9 @@ class DeliveryTracker {
     protocol::Time acknowledged_until = protocol::kDistantPast;
     /// The frames up to this time may have overtaken that one.
     protocol::Time overtaken_until = protocol::kDistantPast;
+    /// The same is possible up to this time, but the count neither shows nor excludes it. A fence
+    /// probably discards those frames, unless a marker has followed them.
+    protocol::Time ambiguous_until = protocol::kDistantPast;
     /// The time of the last marker that arrived before the path's last frames.
     protocol::Time unmatched_marker_time = protocol::kDistantPast;
     /// When a classifier last took part, on either side.
@@ -170,6 +174,13 @@ class DeliveryTracker {
     protocol::Time mismatched_at = protocol::kDistantPast;
     /// The frames that those recent counts have lacked, and that no later one has made up for.
     uint32_t recent_missing_count = 0;
+    /// The last `mismatched_at` whose missing frames no later count has made up for.
+    protocol::Time lost_at = protocol::kDistantPast;
+    /// A marker whose reply has arrived at `marker_replied_at`.
+    protocol::Time marker_time = protocol::kDistantPast;
+    protocol::Time marker_replied_at = protocol::kDistantPast;
+    /// The frames up to this time have left the receiver's kernel, or have never reached it.
+    protocol::Time dequeued_until = protocol::kDistantPast;
   };
 
   PathLog* find_log(protocol::PathId path) const {
@@ -184,6 +195,9 @@ class DeliveryTracker {
   void limit_unleased_ring(SentRing& ring);
   /// The next frame of the ring follows the last one of `report`.
   static void set_base(PathLog& log, const DeliveryReport& report);
+  /// The time up to which no frame can still be in a kernel behind the marker of `marker_time`.
+  static protocol::Time update_settled_time(PathLog& log, protocol::Time marker_time,
+                                            protocol::Time now);
   /// With `is_final`, the frames behind the result may be sent again.
   static std::optional<Position> find_position(const PathLog& log, const DeliveryReport& report,
                                                protocol::Time last_delivery, bool is_final);
@@ -194,6 +208,9 @@ class DeliveryTracker {
   /// The frames behind `position` that have overtaken it in a kernel, and so are counted already.
   static uint32_t count_early_frames(const PathLog& log, const DeliveryReport& report,
                                      const Position& position);
+  /// See PathLog::ambiguous_until.
+  static protocol::Time find_ambiguous_time(const PathLog& log, const DeliveryReport& report,
+                                            const Position& position);
   /// The count of `report` is not that of the ring up to `position`.
   SizeLosses::Evidence explain_mismatch(PathLog& log, const DeliveryReport& report,
                                         const Position& position, protocol::Time last_delivery,

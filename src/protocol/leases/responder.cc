@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/leases/request_sink.h"
+
 namespace overlay::protocol {
 namespace {
 
@@ -160,7 +162,7 @@ ControlMessage Responder::answer_path_fence(InboundPeer& peer, const ControlMess
                                             Time now) const {
   paths::Status status;
   peer.edit_fences(request.worker, now)
-      .fence_silent_paths(parse_payload<paths::FenceRequest>(request),
+      .fence_silent_paths(parse_payload<paths::FenceRequest>(request), get_request_time(request),
                           get_issue_time(request.cookie, now), now, status);
   return make_reply(peer, request, now, std::move(status));
 }

@@ -1,6 +1,7 @@
 #include "protocol/transport/inbound_paths.h"
 
 #include "common/prefetch.h"
+#include "protocol/leases/request_sink.h"
 #include "protocol/safeguard.h"
 #include "wire/flow_hash.h"
 
@@ -46,6 +47,7 @@ InboundPaths::InboundPaths(RuntimeRecord& record, wire::Ipv4Address peer, uint8_
       key_{RecordKind::kFence, peer, worker} {
   last_frames_.fill({to_ticks(start_time), wire::kNoFrameFingerprint, 0, count_seed_});
   heard_at_.fill(start_time);
+  request_times_.fill(kNever);
   const paths::InboundEntry entry = parse_entry(record.find_entry(key_).value_or(""));
   mappings_.assign(entry.mappings().begin(), entry.mappings().end());
   if (entry.fenced_paths() != 0 && is_enabled(Safeguard::kFenceRecord)) {
@@ -202,12 +204,14 @@ void InboundPaths::on_request(const wire::ControlMessage& request, Time now) {
   // A process knows nothing of the fence requests that its predecessor has in flight.
   if (std::exchange(incarnation_, request.incarnation) != request.incarnation) {
     incarnation_changed_at_ = now;
+    request_times_.fill(kDistantPast);
   }
 }
 
 void InboundPaths::on_marker(const wire::ControlMessage& marker, Time issued_at, Time now) {
   const PathId path = make_path_id(marker.format, marker.lane);
   heard_at_[path] = now;
+  advance_time(request_times_[path], get_request_time(marker));
   // The marker was sent after the fence, so the frames that the fence is for came before it.
   if (has_path(fenced_paths_, path) && issued_at >= fenced_at_ &&
       parse_payload<paths::Marker>(marker).lifts_fence()) {
@@ -276,12 +280,16 @@ void InboundPaths::add_last_deliveries(paths::Status& status, Time now) const {
   }
 }
 
-void InboundPaths::fence_silent_paths(const paths::FenceRequest& request, Time issued_at, Time now,
-                                      paths::Status& status) {
+void InboundPaths::fence_silent_paths(const paths::FenceRequest& request, Time requested_at,
+                                      Time issued_at, Time now, paths::Status& status) {
   PathSet silent_paths = 0;
   visit_paths(request.paths() & ~request.reported_paths() & ~fenced_paths_, [&](PathId path) {
-    if (issued_at > heard_at_[path] && issued_at >= incarnation_changed_at_ &&
-        (get_idle_time(path, now) > kPathTimeout / 2 || has_path(request.lossy_paths(), path))) {
+    // A lossy path works, so the copies of the marker that has found the loss are still arriving.
+    const bool is_due =
+        has_path(request.lossy_paths(), path)
+            ? requested_at > request_times_[path]
+            : issued_at > heard_at_[path] && get_idle_time(path, now) > kPathTimeout / 2;
+    if (is_due && issued_at >= incarnation_changed_at_) {
       silent_paths |= to_path_set(path);
     }
   });
@@ -293,6 +301,7 @@ void InboundPaths::fence_silent_paths(const paths::FenceRequest& request, Time i
     if (!has_path(fenced_paths_, path)) {
       // The sender may use the path again, so no copy of this request may be granted later.
       advance_time(heard_at_[path], issued_at);
+      advance_time(request_times_[path], requested_at);
       return;
     }
     paths::LastFrame& frame = add_last_frame(path, status);

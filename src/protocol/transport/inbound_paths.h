@@ -126,9 +126,10 @@ class InboundPaths {
   paths::LastFrame& add_last_frame(PathId path, paths::Status& status) const;
   void add_last_deliveries(paths::Status& status, Time now) const;
 
-  /// Fences those of the requested paths that have been silent since the cookie was issued.
-  void fence_silent_paths(const paths::FenceRequest& request, Time issued_at, Time now,
-                          paths::Status& status);
+  /// Fences those of the requested paths that have been silent since the cookie was issued, and the
+  /// lossy ones that have had no marker from after `requested_at`, which is in the sender's clock.
+  void fence_silent_paths(const paths::FenceRequest& request, Time requested_at, Time issued_at,
+                          Time now, paths::Status& status);
   /// Replaces the last frames that fence_silent_paths() has reported, for a host whose kernel may
   /// have delivered later ones.
   void hide_last_frames(const paths::FenceRequest& request, Time issued_at,
@@ -167,6 +168,8 @@ class InboundPaths {
   std::array<LastFrame, kPathCount> last_frames_;
   /// A fence request needs a later cookie: when a marker last arrived, or a fence was refused.
   std::array<Time, kPathCount> heard_at_;
+  /// The same in the clock of `incarnation_`: when that marker or request was sent.
+  std::array<Time, kPathCount> request_times_;
   Time fenced_at_ = kDistantPast;
   /// The latest cookie of a fence request. The fenced frames' leases were granted no later.
   Time last_granted_at_ = kDistantPast;

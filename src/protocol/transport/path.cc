@@ -368,9 +368,13 @@ Time Path::get_fence_time(const PathDemand& demand, const PeerSession& session) 
   }
   // What a fence discards has therefore taken kPathTimeout longer than the request.
   // Without a better path, a slow one is given the time to answer, but not the copies' lifetime.
-  const Duration timeout =
-      kPathTimeout +
-      (demand.has_replacement ? Duration{} : std::min(2 * round_trip_, kSilenceDuration));
+  // A fence before its last round trip has passed would discard each repeat too.
+  const Duration answer_time =
+      std::max(std::min(2 * round_trip_, kSilenceDuration),
+               health_ == Health::kSlow ? std::min(round_trip_, 2 * kSilenceDuration) : Duration{});
+  // A crashed process's frames have no copies, so a fast clock must not shorten their timeout.
+  const Duration timeout = (has_own_frames_ ? kPathTimeout : add_drift_margin(kPathTimeout)) +
+                           (demand.has_replacement ? Duration{} : answer_time);
   const Time harmless_at =
       is_repeatable_ ? kDistantPast : std::min(get_loss_time(), last_sent_ + kSilenceDuration);
   return std::max({last_sent_ + timeout, harmless_at,

@@ -128,6 +128,8 @@ class Path {
   /// When the newest acknowledged marker was sent.
   Time get_marked_until() const { return marked_until_; }
   Time get_last_sent() const { return last_sent_; }
+  /// When an earlier process may last have sent a frame.
+  Time get_inherited_until() const { return inherited_until_; }
   /// Every frame sent up to this time has been delivered or never will be.
   Time get_drained_until(const PeerSession& session) const {
     return std::max({marked_until_, emptied_until_, session.get_drained_until(get_format(id_))});
@@ -208,7 +210,6 @@ class Path {
   Time replied_at_ = kDistantPast;
   /// The time of the last proof by a fence or a lease reply.
   Time emptied_until_ = kDistantPast;
-  /// When an earlier process may last have sent a frame.
   Time inherited_until_ = kDistantPast;
   Time quarantine_end_ = kDistantPast;
   /// When `fence_` last changed.
