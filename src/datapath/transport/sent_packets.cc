@@ -129,11 +129,20 @@ void SentPacketStore::prefault_memory(uint32_t worker_count) {
   chunks_.prefault_blocks(kPrefaultedBytes / worker_count);
 }
 
-void SentPacketStore::prefetch_large_record(const SentRing& ring, size_t size) {
-  constexpr size_t kMaxSize = 1600;
-  common::prefetch_range(
-      ring.free_begin,
-      std::min({size, kMaxSize, static_cast<size_t>(ring.free_end - ring.free_begin)}));
+void SentPacketStore::finish_long_record(SentRing& ring, wire::Bytes frame) {
+  SentPacket& packet = *ring.tail;
+  // The next record usually has the same size.
+  constexpr size_t kMaxPrefetchedSize = 1600;
+  common::prefetch_range(ring.free_begin,
+                         std::min({get_record_size(frame.size()), kMaxPrefetchedSize,
+                                   static_cast<size_t>(ring.free_end - ring.free_begin)}));
+  wire::copy_bytes(reinterpret_cast<uint8_t*>(&packet + 1), frame);
+  if (packet.is_large()) {
+    static_assert(ChunkPool::get_size(ChunkPool::kClassCount - 1) <= UINT16_MAX + 1);
+    packet.previous_large_offset = std::exchange(
+        ring.last_chunk->last_large_offset,
+        reinterpret_cast<uint8_t*>(&packet) - reinterpret_cast<uint8_t*>(ring.last_chunk));
+  }
 }
 
 void SentPacketStore::add_chunk(SentRing& ring, size_t size) {
@@ -192,12 +201,12 @@ void SentPacketStore::free_first_chunk(SentRing& ring) {
   // clear_outer_size() may have passed the end of the chunk.
   counts.large_packet_count = std::max(static_cast<int32_t>(counts.large_packet_count), 0);
   SentPacket* const end = next != nullptr ? next->get_first_packet() : nullptr;
-  const uint32_t end_large_count = next != nullptr ? next->start_counts.large_packet_count
-                                                   : (ring.freed_counts + ring).large_packet_count;
-  if (crash_log_ != nullptr && end_large_count != chunk->start_counts.large_packet_count &&
+  if (crash_log_ != nullptr &&
       (next == nullptr || !crash_log_->large_frames.are_overwritten(next->crash_entry_count))) {
-    for (SentPacket* packet = ring.head; packet != end; packet = packet->next) {
-      CrashLog::clear_entry(take_crash_entry(*packet), packet->sent_at);
+    for (size_t offset = chunk->last_large_offset; offset != 0;) {
+      auto& packet = *reinterpret_cast<SentPacket*>(reinterpret_cast<uint8_t*>(chunk) + offset);
+      CrashLog::clear_entry(take_crash_entry(packet), packet.sent_at);
+      offset = packet.previous_large_offset;
     }
   }
   subtract_counts(ring, counts);

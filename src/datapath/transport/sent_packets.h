@@ -39,6 +39,8 @@ struct SentPacket {
   /// The index of the packet's entry in CrashLog::large_frames, unless a newer one has replaced
   /// that.
   uint16_t crash_index = kNoCrashIndex;
+  /// For a large packet: SentChunk::last_large_offset before it was added.
+  uint16_t previous_large_offset = 0;
   uint8_t lane = 0;
   /// An earlier transmission of the frame was lost.
   bool is_repeat = false;
@@ -78,6 +80,8 @@ struct alignas(16) SentChunk {
   SentCounts start_counts;
   /// That of CrashLog::large_frames before the chunk's first entry.
   uint64_t crash_entry_count = 0;
+  /// The offset of the last large packet from the chunk, or 0. Only those have crash entries.
+  uint16_t last_large_offset = 0;
   uint8_t size_class = 0;
 
   SentPacket* get_first_packet() { return reinterpret_cast<SentPacket*>(this + 1); }
@@ -206,16 +210,17 @@ class SentPacketStore {
     // The next record usually has the same size, and its stores would each wait for memory.
     common::prefetch_range(record + size + SentRing::kPrefetchedSize / 2,
                            SentRing::kPrefetchedSize / 2);
-    if (size > SentRing::kPrefetchedSize + sizeof(SentPacket)) {
-      prefetch_large_record(ring, size);
-    }
     ring.byte_count += size;
     ++ring.packet_count;
     ring.frame_count += packet.frame_count;
     ring.large_packet_count += packet.is_large() ? 1 : 0;
     used_bytes_ += size;
-    if (!frame.bytes.empty()) [[likely]] {
+    if (frame.bytes.size() > SentRing::kPrefetchedSize || packet.is_large()) {
+      finish_long_record(ring, frame.bytes);
+    } else {
       wire::copy_bytes(record + sizeof(SentPacket), frame.bytes);
+    }
+    if (!frame.bytes.empty()) [[likely]] {
       frame.copy_addresses(record + sizeof(SentPacket));
     }
     if (packet.encapsulation != nullptr && packet.encapsulation->recorded_at < packet.sent_at) {
@@ -258,7 +263,8 @@ class SentPacketStore {
   static constexpr size_t get_record_size(size_t copied_size) {
     return (sizeof(SentPacket) + copied_size + alignof(SentChunk) - 1) & -alignof(SentChunk);
   }
-  static void prefetch_large_record(const SentRing& ring, size_t size);
+  /// Copies `frame` to the ring's tail, and links that to its chunk if it is large.
+  static void finish_long_record(SentRing& ring, wire::Bytes frame);
   /// Makes room for a record of `size` bytes, and links the ring's tail to it.
   void add_chunk(SentRing& ring, size_t size);
   /// Frees the packets of the ring's first chunk, and that chunk.
