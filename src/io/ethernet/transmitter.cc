@@ -86,13 +86,14 @@ Transmitter::Transmitter(const EthernetConfig& config, HostIdentity host, uint32
 inline uint16_t Transmitter::compute_checksum(const OutboundPacket& packet) const {
   const uint32_t udp_size = wire::kUdpHeaderSize + packet.header_size + packet.body.size();
   const uint32_t body_sum = wire::sum_bytes(packet.body);
-  return wire::finish_udp_checksum(
-      wire::Checksum()
-          .add_ipv4_pseudo_header(host_.address, packet.destination, wire::kProtocolUdp, udp_size)
-          .add_word(first_port_ + packet.lane + destination_ports_[packet.format] + udp_size)
-          .add_word(wire::sum_bytes({packet.header.data(), packet.header_size}))
-          // At an odd offset, the bytes of each word change places.
-          .add_word(packet.header_size % 2 == 0 ? body_sum : std::rotl(body_sum, 8)));
+  const uint16_t checksum = wire::fold_checksum(
+      uint64_t{host_.address} + packet.destination + wire::kProtocolUdp + 2 * uint64_t{udp_size} +
+      first_port_ + packet.lane + destination_ports_[packet.format] +
+      wire::sum_bytes({packet.header.data(), packet.header_size}) +
+      // At an odd offset, the bytes of each word change places.
+      (packet.header_size % 2 == 0 ? body_sum : std::rotl(body_sum, 8)));
+  // RFC 768: 0 stands for no checksum.
+  return checksum != 0 ? checksum : UINT16_MAX;
 }
 
 // Inlining would spill registers, and GCC reloads some of those with a wider load, which waits
@@ -156,9 +157,10 @@ size_t Transmitter::send_packets(std::span<const OutboundPacket> packets) {
     batch.sizes[batch.count] = get_frame_size(packet);
     batch.checksum_mask |= uint64_t{wire::has_format(checksummed_formats_, packet.format)}
                            << batch.count;
+    batch.long_mask |= uint64_t{batch.sizes[batch.count] > kMaxShortFrameSize} << batch.count;
     if (++batch.count == batch.packets.size()) {
       send_batch(batch);
-      batch.count = batch.checksum_mask = 0;
+      batch.count = batch.checksum_mask = batch.long_mask = 0;
     }
   }
   send_batch(batch);
@@ -167,22 +169,23 @@ size_t Transmitter::send_packets(std::span<const OutboundPacket> packets) {
 
 [[gnu::flatten]] void Transmitter::send_batch(const Batch& batch) {
   std::array<uint16_t, datapath::kBatchSize> checksums = {};
-  // Formats alternate at random in a mixed fleet, so a loop over a mask mispredicts less than a
-  // test of each packet. It runs while the link's first buffers are on their way.
-  const auto compute_checksums = [&] {
-    for (uint64_t mask = batch.checksum_mask; mask != 0; mask &= mask - 1) {
-      const size_t index = std::countr_zero(mask);
-      checksums[index] = compute_checksum(*batch.packets[index]);
-    }
-  };
+  uint64_t short_mask = batch.checksum_mask & ~batch.long_mask;
+  const uint64_t long_mask = batch.checksum_mask & batch.long_mask;
   const size_t sent_count = link_->write_frames(
       std::span(batch.sizes).first(backlog_.is_empty() ? batch.count : 0),
       [&](size_t index) { return batch.packets[index]->body; },
       [&](size_t index, uint8_t* buffer) {
-        if (index == 0) {
-          compute_checksums();
+        // Formats alternate at random in a mixed fleet, so a loop over a mask mispredicts less than
+        // a test of each packet. It runs while the link's first buffers are on their way.
+        for (; short_mask != 0; short_mask &= short_mask - 1) {
+          const size_t short_index = std::countr_zero(short_mask);
+          checksums[short_index] = compute_checksum(*batch.packets[short_index]);
         }
-        write_frame(*batch.packets[index], batch.macs[index], checksums[index], buffer);
+        // A long frame is summed just before its copy, so that it is loaded into the L1 cache once.
+        const OutboundPacket& packet = *batch.packets[index];
+        write_frame(packet, batch.macs[index],
+                    (long_mask >> index & 1) != 0 ? compute_checksum(packet) : checksums[index],
+                    buffer);
       });
   is_link_down_ = is_link_down_ && sent_count == 0;
   for (size_t index = sent_count; index < batch.count; ++index) {

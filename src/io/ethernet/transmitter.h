@@ -95,6 +95,8 @@ class Transmitter {
     size_t count = 0;
     /// By index: the packets whose format has a checksum.
     uint64_t checksum_mask = 0;
+    /// The same for the frames above kMaxShortFrameSize.
+    uint64_t long_mask = 0;
   };
 
   void send_batch(const Batch& batch);
