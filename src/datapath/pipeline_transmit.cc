@@ -4,6 +4,7 @@
 #include "datapath/pipeline_delivery.h"
 #include "wire/address_resolution.h"
 #include "wire/directed_copy.h"
+#include "wire/plain_flow.h"
 
 namespace overlay::datapath {
 namespace {
@@ -221,7 +222,9 @@ size_t Pipeline::forward_frames(Vm& source, std::span<const wire::Bytes> frames,
     common::prefetch_line(destinations[index]);
   }
   for (size_t index = 0; index < valid_count; ++index) {
-    flows_[index] = wire::classify_flow(valid_frames_[index].bytes);
+    if (!wire::classify_plain_flow(valid_frames_[index].bytes, flows_[index])) [[unlikely]] {
+      flows_[index] = wire::classify_flow(valid_frames_[index].bytes);
+    }
   }
   for (size_t index = 0; index < valid_count; ++index) {
     destinations[index] = vm_index.confirm_entry(
