@@ -1,6 +1,7 @@
 """A cloud that deletes, creates, tags and migrates VMs for as long as a timeline runs."""
 
 import asyncio
+import collections
 import itertools
 import random
 import time
@@ -24,6 +25,8 @@ VM_STRIDE = 10
 # A VM is left alone for this long, so that the checkers judge its frames between two changes.
 REST_PERIOD_S = 8
 MAX_DRAW_COUNT = 200
+# In VMs.
+MAX_FLOODED_NETWORK_SIZE = 100
 RECORD_TYPES = {"add": "vm_added", "remove": "vm_removed", "set-tags": "tags_changed"}
 
 Rate = Annotated[float, Range(0, 1000)]
@@ -37,6 +40,7 @@ class ChurnPlanner:
         self._random: random.Random = context.random
         self._moved_vms = [self._inventory.vms[name] for name in moved_names]
         self._changed_vms = [self._inventory.vms[name] for name in changed_names]
+        self._network_sizes = collections.Counter(vm.network for vm in self._inventory.vms.values())
         self._removed_vms: list[Vm] = []
         self._available_times: dict[str, float] = {}
         self._verbs = itertools.cycle(["remove", "add", "set-tags"])
@@ -55,6 +59,12 @@ class ChurnPlanner:
                 return vm
         return None
 
+    def _is_flooded_once_removed(self, vm: Vm) -> bool:
+        """A generator keeps sending to a removed VM, and kernel VXLAN copies each such frame to
+        every host of the network. On a large network that exceeds what the fabric carries."""
+        return (bool(self._inventory.unmanaged_hosts)
+                and self._network_sizes[vm.network] > MAX_FLOODED_NETWORK_SIZE)
+
     def draw_change(self) -> JsonObject | None:
         verb = next(self._verbs)
         if verb == "add":
@@ -65,10 +75,10 @@ class ChurnPlanner:
             verb = "set-tags"
         if (vm := self._draw_vm(self._changed_vms)) is None:
             return None
-        if verb == "remove":
+        if verb == "remove" and not self._is_flooded_once_removed(vm):
             self._removed_vms.append(vm)
             return {"verb": verb, "vm": vm.name}
-        return {"verb": verb, "vm": vm.name,
+        return {"verb": "set-tags", "vm": vm.name,
                 "tags": draw_tags(self._fleet.table.max_tags, self._random)}
 
     def draw_move(self) -> JsonObject | None:
