@@ -78,13 +78,19 @@ LocalPorts::LocalPorts(Context& context, Uplink& uplink, EngineObserver& observe
   };
 }
 
-LocalPorts::~LocalPorts() { context_.hold_pool.on_drop = nullptr; }
+LocalPorts::~LocalPorts() {
+  context_.hold_pool.on_drop = nullptr;
+  for (const auto& [key, port] : ports_) {
+    --port->queue->port_count;
+  }
+}
 
 LocalPort& LocalPorts::get_or_create(VmKey key) {
   std::unique_ptr<LocalPort>& port = ports_[key];
   if (!port) {
     port = std::make_unique<LocalPort>(context_, key);
     port->queue = context_.config.shared_state->receive_queues.get_or_create(key);
+    ++port->queue->port_count;
     port->load.queue = port->queue.get();
     scheduler_.add_port(key.vni, port->load);
   }
@@ -124,7 +130,8 @@ void LocalPorts::release(LocalPort& port) {
     return;
   }
   // The last worker does this, since each first takes back the frames of its own senders.
-  if (port.queue.use_count() == 1) {
+  std::atomic<int>& port_count = port.queue->port_count;
+  if ((port.device == nullptr ? port_count-- : port_count.load()) == 1) {
     clear_queue(port, kDropPortOverflow);
   }
   if (port.device == nullptr) {

@@ -91,6 +91,8 @@ class ReceiveQueue {
   std::atomic<bool> is_stalled = false;
   /// When the frame that the guest last accepted from the queue had joined it.
   std::atomic<protocol::Time> accepted_until = protocol::kDistantPast;
+  /// The workers that have a LocalPort for the VM. A PuntTracker can keep the queue after that.
+  std::atomic<int> port_count = 0;
   /// The workers whose DeliveryScheduler has the port. Each serves it until it is empty or stalled.
   std::atomic<int> scheduled_worker_count = 0;
   /// While this is not 0, the kernel has earlier frames for the guest. See PuntTracker.

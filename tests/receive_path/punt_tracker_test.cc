@@ -130,5 +130,17 @@ TEST_F(PuntTrackerTest, QueuedFrameKeepsItsGroupBlockedAcrossAPeriod) {
   EXPECT_EQ(group_.punted_counts, (std::array{0U, 0U}));
 }
 
+TEST_F(PuntTrackerTest, VmThatIsAddedAgainGetsNoFrameOfTheRemovedOne) {
+  const std::array<uint8_t, 60> frame = {};
+  ports_.deliver(port_, frame);
+  ports_.flush();
+  deliver_batches(1, kBatchSize, wire::kProtocolUdp);
+
+  ports_.release(port_);
+  tracker_.run_timers();
+  EXPECT_EQ(group_.punted_counts, (std::array{0U, 0U}));
+  EXPECT_TRUE(ports_.get_or_create(kDestination).queue->empty());
+}
+
 }  // namespace
 }  // namespace overlay::datapath
