@@ -227,6 +227,15 @@ std::vector<ProgramSite> list_program_sites(SteeringRole role) {
 
 bool Steering::attach_device(int ifindex, const SteeringDevice& device) {
   devices_.set_entry(ifindex, device);
+  if (device.role == kRoleRelay) {
+    // A relay comes and goes with its VM. Linux holds the RTNL lock for an RCU grace period when it
+    // removes a tcx program, and many versions do when they add one.
+    try {
+      return attach_program(ingress_program_.get(), ifindex, kIngressSite, HookType::kClsact);
+    } catch (const std::system_error&) {
+      // The kernel may lack the modules sch_ingress and cls_bpf.
+    }
+  }
   bool is_new = false;
   for (const ProgramSite& site : list_program_sites(device.role)) {
     is_new |= attach_program(site.is_egress ? egress_program_.get() : ingress_program_.get(),
