@@ -69,7 +69,7 @@ class Adoption {
   Adoption(const HostView& view, const AdoptionOptions& options)
       : view_(view),
         options_(options),
-        lock_(acquire_host_lock()),
+        lock_(acquire_host_lock(LOCK_EX)),
         links_(netlink_.list_links()),
         steering_(Steering::find_classifier()) {
     refuse_obsolete_classifier();
@@ -185,12 +185,15 @@ class Adoption {
     if (state_directory) {
       bridge::remove_adoption_record(*state_directory);
     }
-    remove_classifier();
-    refresh_view();
+    restore_devices();
     if (was_adopted) {
       remove_unlisted_entries();
     }
     synchronize_entries(netlink_, view_, /*is_forced=*/false);
+    // Each program takes an RCU grace period, and the agent must follow the VMs meanwhile.
+    common::check_system_call(flock(lock_.get(), LOCK_SH),
+                              "share the lock of the network namespace");
+    Steering::remove_classifier(netlink_);
     // An overlayd that started before the record was removed has installed a new classifier.
     if (is_daemon_owner()) {
       throw std::runtime_error("overlayd has started meanwhile and has the traffic; retry");
@@ -297,20 +300,21 @@ class Adoption {
   /// The caller reports the failure that has caused this, so a further one is only logged.
   void undo_preparation() {
     try {
-      remove_classifier();
+      restore_devices();
+      Steering::remove_classifier(netlink_);
     } catch (const std::runtime_error& error) {
       spdlog::warn("{}", error.what());
     }
   }
 
-  void remove_classifier() {
+  /// Undoes overlayd's changes, except for the attached programs.
+  void restore_devices() {
     if (steering_) {
       steering_->get_state().is_being_removed = true;
       wait_for_port_update();
       remove_further_entries(netlink_, *steering_);
       restore_tunnel_mtus(netlink_, *steering_);
     }
-    Steering::remove_classifier(netlink_);
   }
 
   /// The host is unmanaged already, so the hand-back goes on without a controller.
@@ -434,11 +438,11 @@ class Adoption {
 
 }  // namespace
 
-common::FileDescriptor acquire_host_lock(bool is_blocking) {
+common::FileDescriptor acquire_host_lock(int operation) {
   // Every process of a network namespace opens the same inode, whatever its runtime directory.
   auto lock = common::check_descriptor(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC),
                                        "open the network namespace");
-  const int result = flock(lock.get(), is_blocking ? LOCK_EX : LOCK_EX | LOCK_NB);
+  const int result = flock(lock.get(), operation);
   if (result < 0 && errno == EWOULDBLOCK) {
     return {};
   }

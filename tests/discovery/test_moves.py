@@ -1,10 +1,12 @@
 """Migrations without a call to Overlay."""
 
 import fcntl
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Layout, LinuxGuest, TapGuest, TcpStream, wait_until
+from harness.namespace import BIN_DIRECTORY
 from scripted_cloud import (create_reporting_hosts, find_vm, remove_domain, run_hook, wait_for_vm,
                             write_domain)
 
@@ -132,3 +134,26 @@ def test_hand_back_gives_the_kernel_a_move_that_it_has_overlapped(fleet):
     expected_entry = f"{mover.mac} dev {sender_host.get_vxlan_name(100)} dst {new_host.address} "
     assert expected_entry in entries_at_change
     assert expected_entry in sender_host.run_shell("bridge fdb show")
+
+
+def test_guest_arrives_while_a_hand_back_detaches_the_classifier(fleet):
+    h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=2)
+    mover, peer = LinuxGuest(h1), LinuxGuest(h1)
+    peer.wait_for_ping(mover.ipv4)
+    for vni in range(100, 108):
+        h2.create_network(vni)
+
+    def list_attached_devices():
+        return h2.run_command(BIN_DIRECTORY / "overlay-adopt", "status").stdout.split()
+
+    wait_until(lambda: "br107" in list_attached_devices(), "every bridge has the classifier")
+    hand_back = h2.start_process("hand-back", BIN_DIRECTORY / "overlay-adopt", "hand-back",
+                                 "--host=h2", f"--runtime-directory={h2.runtime_directory}",
+                                 env=fleet.environment)
+    wait_until(lambda: "eth0" not in list_attached_devices(), "the uplink is detached")
+    hand_back.send_signal(signal.SIGSTOP)
+    migrate_domain(mover, h2)
+    wait_for_vm(fleet, mover.mac, host="h2")
+    peer.wait_for_ping(mover.ipv4)
+    hand_back.send_signal(signal.SIGCONT)
+    assert hand_back.wait(60) == 0
