@@ -125,12 +125,12 @@ extern "C" [[gnu::noinline]] int overlay_steer_egress(__sk_buff* skb) {
     // Ifindex 0 discards the frame. kDrop would also fail the sender's system call.
     return state->owner == kOwnerDaemon ? redirect_packet(0, 0) : kContinue;
   }
+  if (device->role == kRoleGuest && consume_bypass_priority(skb, *device)) {
+    return hold_for_guest(skb);
+  }
   restore_tc_index(skb);
   const uint32_t vni = get_frame_vni(skb, *device);
-  const SteeringDevice* origin = find_bypassed_tunnel(skb, *device);
-  if (origin == nullptr) {
-    origin = find_origin(skb, vni);
-  }
+  const SteeringDevice* origin = find_origin(skb, vni);
   if (origin == nullptr && is_from_shaper(skb) &&
       (device->role == kRoleGuest || (device->role == kRoleTunnel && has_detour_address(skb)))) {
     return kContinue;

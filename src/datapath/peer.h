@@ -96,6 +96,16 @@ class alignas(64) Peer final : private protocol::RequestSink {
       tracker_.prefetch_ring_end(admissions_[lane].path);
     }
   }
+  /// The same for on_offloaded_packet().
+  template <int kStep>
+  void prefetch_for_record(uint8_t lane) const {
+    prefetch_for_send<kStep>(lane);
+    if constexpr (kStep == 0) {
+      common::prefetch_line(&offloaded_lanes_);
+    } else if (kStep == 1 && offloaded_lanes_ != nullptr) {
+      offloaded_lanes_->prefetch_lane(lane % wire::kLaneCount);
+    }
+  }
   template <int kStep>
   void prefetch_for_receive(const InboundPacket& packet) const {
     if constexpr (kStep == 0) {

@@ -24,20 +24,25 @@ extern "C" {
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
 
-inline FastPathMode get_port_mode(uint32_t slot_index) {
+/// The mode that overlayd has selected, even if its bypass has ended.
+inline FastPathMode read_port_mode(uint32_t slot_index) {
   const volatile FastPathModes* modes = find_value(mode_map, 0);
   uint64_t index = slot_index;
   // The verifier must see the comparison on the register that becomes the offset.
   asm volatile("" : "+r"(index));
-  if (modes == nullptr || index >= kSlotCount) {
-    return kSlowPath;
-  }
-  const FastPathMode mode = modes->port_modes[index];
-  return mode == kBypassPath &&
-                 (call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() >= modes->bypass_end_ns ||
-                  find_value(hold_device_map, kNewPortHoldDevice) == nullptr)
-             ? kBridgedPath
-             : mode;
+  return modes != nullptr && index < kSlotCount ? modes->port_modes[index] : kSlowPath;
+}
+
+inline bool has_bypass_ended() {
+  const volatile FastPathModes* modes = find_value(mode_map, 0);
+  return modes == nullptr ||
+         call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() >= modes->bypass_end_ns ||
+         find_value(hold_device_map, kNewPortHoldDevice) == nullptr;
+}
+
+inline FastPathMode get_port_mode(uint32_t slot_index) {
+  const FastPathMode mode = read_port_mode(slot_index);
+  return mode == kBypassPath && has_bypass_ended() ? kBridgedPath : mode;
 }
 
 inline bool has_detour(uint32_t slot_index) {

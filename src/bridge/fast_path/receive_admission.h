@@ -109,11 +109,8 @@ inline bool is_path_open(datapath::ReceiveTables& tables, datapath::ReceivePeer&
 }
 
 inline void record_last_packet(const __sk_buff* skb, const TunnelPacket& packet,
-                               const InnerFrame& frame, bool is_parsed, uint64_t now_ns) {
-  datapath::PathDeliveries* deliveries = find_deliveries(packet);
-  if (deliveries == nullptr) {
-    return;
-  }
+                               const InnerFrame& frame, bool is_parsed, uint64_t now_ns,
+                               datapath::PathDeliveries* deliveries) {
   __sync_fetch_and_add(&deliveries->second_version, 1);
   constexpr uint64_t kMaxSize = sizeof deliveries->last_headers;
   // Only its payload names the last datagram of an aggregate, so that follows the shared headers.
@@ -143,7 +140,7 @@ inline uint32_t find_open_slot(datapath::ReceivePort& port, const datapath::Endp
   const uint32_t slot_index = entry != nullptr ? *entry & kSlotMask : 0;
   Slot* slot = find_value(slot_map, slot_index);
   if (slot == nullptr || slot->mac != key.mac || slot->location != kLocal ||
-      slot->tunnel_ifindex == 0 || get_port_mode(slot_index) == kSlowPath ||
+      slot->tunnel_ifindex == 0 || read_port_mode(slot_index) == kSlowPath ||
       load_once(port.mac) != key.mac || load_once(port.vni) != key.vni) {
     return 0;
   }
@@ -169,9 +166,12 @@ inline bool may_skip_stack(__sk_buff* skb, const TunnelPacket& packet, const Inn
     return false;
   }
   if (frame.protocol == kProtocolTcp) {
+    if (frame.max_segment_size > kMaxTcpFrameSize) {
+      return false;
+    }
     uint8_t flags = 0;
     load_bytes(skb, packet.get_frame_offset() + frame.header_size + kTcpFlagsOffset, &flags, 1);
-    if (frame.max_segment_size > kMaxTcpFrameSize || (flags & kTcpSynFlag) != 0) {
+    if ((flags & kTcpSynFlag) != 0) {
       return false;
     }
   }
@@ -241,15 +241,18 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
     mark_punt(skb, *tables, packet, admission.period, /*is_follower=*/slot_index != 0);
     return kPunt;
   }
-  record_last_packet(skb, packet, frame, is_parsed, now_ns);
-  if (mode == kReceiveDirect && is_parsed && get_port_mode(slot_index) == kBypassPath &&
-      may_skip_stack(skb, packet, frame, group, now_ns)) {
+  datapath::PathDeliveries* deliveries = find_deliveries(packet);
+  if (deliveries != nullptr) {
+    record_last_packet(skb, packet, frame, is_parsed, now_ns, deliveries);
+  }
+  if (mode == kReceiveDirect && is_parsed && may_skip_stack(skb, packet, frame, group, now_ns) &&
+      get_port_mode(slot_index) == kBypassPath) {
     if (!decapsulate_packet(skb, packet, frame)) {
       return kDrop;
     }
     const DirectDelivery delivery = {admission, slot_index, packet.get_vni()};
     if (!has_rules) {
-      return deliver_directly(skb, *tables, delivery, /*is_allowed=*/true);
+      return deliver_directly(skb, *tables, delivery, /*is_allowed=*/true, deliveries);
     }
     if (DirectDelivery* pending = find_value(direct_map, 0)) {
       *pending = delivery;

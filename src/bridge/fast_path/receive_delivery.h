@@ -25,10 +25,13 @@ extern "C" {
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
 
-/// Returns false if the path has lost its grant since the packet was admitted.
-inline bool count_delivery(datapath::ReceivePeer& peer, ReceivePath path, uint32_t segment_count) {
-  datapath::PathDeliveries* deliveries =
-      find_value(delivery_map, {peer.address, path.get_worker(), path.get_id()});
+/// Returns false if the path has lost its grant since the packet was admitted. `deliveries` is null
+/// unless the caller has already looked it up.
+inline bool count_delivery(datapath::ReceivePeer& peer, ReceivePath path, uint32_t segment_count,
+                           datapath::PathDeliveries* deliveries) {
+  if (deliveries == nullptr) {
+    deliveries = find_value(delivery_map, {peer.address, path.get_worker(), path.get_id()});
+  }
   if (deliveries == nullptr) {
     return false;
   }
@@ -49,9 +52,10 @@ inline bool count_delivery(datapath::ReceivePeer& peer, ReceivePath path, uint32
 /// it must be dropped. A frame that the rules deny counts for its path too, since it has arrived.
 inline bool finish_delivery(__sk_buff* skb, datapath::ReceiveTables& tables,
                             datapath::ReceivePort& port, const Admission& admission,
-                            const InnerFrame& frame, uint32_t slot_index, bool is_allowed) {
+                            const InnerFrame& frame, uint32_t slot_index, bool is_allowed,
+                            datapath::PathDeliveries* deliveries = nullptr) {
   if (admission.is_leased && !count_delivery(get_element(tables.peers, admission.peer_index),
-                                             admission.path, frame.segment_count)) {
+                                             admission.path, frame.segment_count, deliveries)) {
     count_for_port(port, datapath::kKernelFencedDrops, frame.segment_count);
     return false;
   }
@@ -71,12 +75,13 @@ inline bool finish_delivery(__sk_buff* skb, datapath::ReceiveTables& tables,
 
 /// Gives a frame that an uplink's hook has decapsulated to its guest's port.
 inline int deliver_directly(__sk_buff* skb, datapath::ReceiveTables& tables,
-                            const DirectDelivery& delivery, bool is_allowed) {
+                            const DirectDelivery& delivery, bool is_allowed,
+                            datapath::PathDeliveries* deliveries = nullptr) {
   Slot* slot = find_value(slot_map, delivery.slot_index);
   if (slot == nullptr ||
       !finish_delivery(skb, tables, get_element(tables.ports, delivery.admission.port_index),
                        delivery.admission, InnerFrame{.segment_count = 1}, delivery.slot_index,
-                       is_allowed)) {
+                       is_allowed, deliveries)) {
     return kDrop;
   }
   count_kernel_frames(kReceivedByBypass, 1);
@@ -95,16 +100,14 @@ inline void subtract_admitted(datapath::FlowGroup& group, uint32_t period, int32
   }
 }
 
-/// For the egress of `port`. Returns its network's VXLAN device if an uplink's hook has sent the
-/// frame in place of that, or else null.
-inline const SteeringDevice* find_bypassed_tunnel(__sk_buff* skb, const SteeringDevice& port) {
+/// For the egress of `port`. Returns true if an uplink's hook has sent the frame to it.
+inline bool consume_bypass_priority(__sk_buff* skb, const SteeringDevice& port) {
   if (skb->priority != (kBypassPriority | port.vni) ||
       skb->tc_index != (kDeliveryFlag | port.slot)) {
-    return nullptr;
+    return false;
   }
   skb->priority = 0;
-  Slot* slot = find_value(slot_map, port.slot);
-  return slot != nullptr ? find_value(device_map, slot->tunnel_ifindex) : nullptr;
+  return true;
 }
 
 /// For the ingress of a VXLAN device, if get_admitted_verdict() is not 0.

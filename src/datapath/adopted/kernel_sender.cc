@@ -5,6 +5,7 @@
 
 #include "datapath/adopted/transmit_admission.h"
 #include "datapath/migration/outgoing_routes.h"
+#include "datapath/pipeline_delivery.h"
 #include "datapath/tables.h"
 #include "wire/udp_port.h"
 
@@ -35,6 +36,26 @@ void free_route(TransmitRoute& route) {
   std::atomic_ref(route.state).store(0);
   std::atomic_ref(route.key.source).store(0);
   std::atomic_ref(route.key.destination).store(0);
+}
+
+/// Takes each step of Peer::prefetch_for_record() in its own pass.
+void prefetch_lanes(const Tables& tables, std::span<const PacketRingReader::RecordLane> lanes) {
+  std::array<const RemoteHost*, PacketRingReader::kPrefetchedRecordCount> hosts;
+  for (size_t index = 0; index < lanes.size(); ++index) {
+    hosts[index] = tables.find_host(lanes[index].peer);
+    common::prefetch_object(hosts[index]);
+  }
+  const auto run_step = [&]<int kStep>() {
+    for (size_t index = 0; index < lanes.size(); ++index) {
+      if (const Peer* peer = hosts[index] != nullptr ? hosts[index]->find_peer() : nullptr) {
+        peer->prefetch_for_record<kStep>(lanes[index].lane);
+      }
+    }
+  };
+  [&]<int... kSteps>(std::integer_sequence<int, kSteps...>) {
+    (run_step.template operator()<kSteps>(), ...);
+  }
+  (std::make_integer_sequence<int, 4>());
 }
 
 }  // namespace
@@ -421,12 +442,17 @@ void KernelSender::collect_packets() {
   if (shared_ == nullptr) {
     return;
   }
-  ring_reader_.read_records(shared_->ring, get_first_source_port(context_.config),
-                            [this](wire::Ipv4Address address, const OffloadedPacket& packet) {
-                              if (Peer* peer = tables_.find_peer(address)) {
-                                peer->on_offloaded_packet(packet);
-                              }
-                            });
+  const auto add_record = [this](wire::Ipv4Address address, const OffloadedPacket& packet) {
+    if (Peer* peer = tables_.find_peer(address)) {
+      peer->on_offloaded_packet(packet);
+    }
+  };
+  PacketRingReader::Prefetcher prefetch;
+  if (published_peers_.size() > kMaxCachedPeerCount) {
+    prefetch = std::bind_front(prefetch_lanes, std::cref(tables_));
+  }
+  ring_reader_.read_records(shared_->ring, get_first_source_port(context_.config), add_record,
+                            prefetch);
 }
 
 }  // namespace overlay::datapath

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <utility>
 
+#include "common/prefetch.h"
 #include "datapath/adopted/transmit_admission.h"
 #include "wire/frame_sample.h"
 #include "wire/segmenter.h"
@@ -20,6 +21,7 @@ constexpr protocol::Duration kMaxBusyInterval = 10ms;
 constexpr protocol::Duration kMinBusyInterval = 1ms;
 /// The records of all lanes. Reading these takes about a tenth of a core.
 constexpr double kMaxBytesPerSecond = 200e6;
+constexpr uint64_t kRingPrefetchDistance = 2048;
 constexpr int64_t kMaxByteCostNs = 64 * PacketRing::kMinByteCostNs;
 
 std::optional<offload::Segmenter> parse_aggregate(wire::Bytes frame, uint16_t segment_size) {
@@ -36,37 +38,61 @@ std::optional<offload::Segmenter> parse_aggregate(wire::Bytes frame, uint16_t se
       frame);
 }
 
+const PacketRecord& get_record(const PacketRing& ring, uint64_t position) {
+  return *reinterpret_cast<const PacketRecord*>(&ring.bytes[position % PacketRing::kSize]);
+}
+
+bool is_committed(const PacketRing& ring, uint64_t position) {
+  return load_shared(get_record(ring, position).tag) == (position ^ ring.key);
+}
+
 }  // namespace
 
 void PacketRingReader::skip_records(const PacketRing& ring) {
   position_ = measured_position_ = load_shared(ring.end_position);
 }
 
-const PacketRecord& PacketRingReader::get_record(const PacketRing& ring) const {
-  return *reinterpret_cast<const PacketRecord*>(&ring.bytes[position_ % PacketRing::kSize]);
-}
-
-bool PacketRingReader::is_committed(const PacketRing& ring) const {
-  return load_shared(get_record(ring).tag) == (position_ ^ ring.key);
+uint64_t PacketRingReader::prefetch_records(const PacketRing& ring, uint16_t source_port_base,
+                                            uint64_t end_position,
+                                            const Prefetcher& prefetch) const {
+  std::array<RecordLane, kPrefetchedRecordCount> lanes;
+  size_t count = 0;
+  uint64_t position = position_;
+  while (count < lanes.size() && position < end_position && is_committed(ring, position)) {
+    const PacketRecord& record = get_record(ring, position);
+    // Each record's address depends on the size of the one before.
+    if (const uint64_t later = position + kRingPrefetchDistance; later < end_position) {
+      common::prefetch_range(&get_record(ring, later), 2 * PacketRing::kAlignment);
+    }
+    lanes[count] = {load_shared(record.peer), load_shared(record.lane)};
+    count += load_shared(record.source_port_base) == source_port_base ? 1 : 0;
+    position += PacketRing::get_record_size(load_shared(record.byte_count));
+  }
+  prefetch(std::span(lanes).first(count));
+  return position;
 }
 
 void PacketRingReader::read_records(const PacketRing& ring, uint16_t source_port_base,
-                                    const Visitor& visit) {
+                                    const Visitor& visit, const Prefetcher& prefetch) {
   const uint64_t end_position = load_shared(ring.end_position);
   if (end_position - position_ > PacketRing::kSize / 2) {
     // The rest would be overwritten during the read.
     position_ = end_position - PacketRing::kSize / 2;
-    while (position_ != end_position && !is_committed(ring)) {
+    while (position_ != end_position && !is_committed(ring, position_)) {
       position_ += PacketRing::kAlignment;
     }
   }
-  while (position_ < end_position && is_committed(ring)) {
+  uint64_t prefetched_position = position_;
+  while (position_ < end_position && is_committed(ring, position_)) {
+    if (prefetch && position_ >= prefetched_position) {
+      prefetched_position = prefetch_records(ring, source_port_base, end_position, prefetch);
+    }
     order_accesses();
-    const PacketRecord record = get_record(ring);
+    const PacketRecord record = get_record(ring, position_);
     const size_t byte_count = std::min<size_t>(record.byte_count, PacketRing::kMaxByteCount);
     const bool is_own = record.source_port_base == source_port_base;
     if (is_own) {
-      const auto* bytes = reinterpret_cast<const uint8_t*>(&get_record(ring) + 1);
+      const auto* bytes = reinterpret_cast<const uint8_t*>(&get_record(ring, position_) + 1);
       buffer_.assign(bytes, bytes + byte_count);
     }
     order_accesses();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "datapath/adopted/transmit_tables.h"
@@ -15,17 +16,28 @@ class PacketRingReader {
   /// Takes the peer's address and a packet, whose bytes are valid during the call.
   using Visitor = std::function<void(wire::Ipv4Address, const OffloadedPacket&)>;
 
+  struct RecordLane {
+    wire::Ipv4Address peer;
+    uint8_t lane;
+  };
+
+  /// Takes the lanes of the records that will be visited next. They are only hints.
+  using Prefetcher = std::function<void(std::span<const RecordLane>)>;
+  static constexpr size_t kPrefetchedRecordCount = 32;
+
   void skip_records(const PacketRing& ring);
   /// Calls `visit` for each new record of the worker with `source_port_base`. An aggregate with a
   /// copy becomes its segments, so that each can be sent again.
-  void read_records(const PacketRing& ring, uint16_t source_port_base, const Visitor& visit);
+  void read_records(const PacketRing& ring, uint16_t source_port_base, const Visitor& visit,
+                    const Prefetcher& prefetch = nullptr);
   /// Call after a read. Returns how soon the next one is due, and makes the fastest lanes omit
   /// their copies while all together write too much.
   protocol::Duration adapt_to_rate(PacketRing& ring, protocol::Time now);
 
  private:
-  const PacketRecord& get_record(const PacketRing& ring) const;
-  bool is_committed(const PacketRing& ring) const;
+  /// Passes the next records before `end_position` to `prefetch`. Returns the position behind them.
+  uint64_t prefetch_records(const PacketRing& ring, uint16_t source_port_base,
+                            uint64_t end_position, const Prefetcher& prefetch) const;
   /// `buffer_` has the bytes of `record`.
   void visit_record(const PacketRecord& record, const Visitor& visit);
 

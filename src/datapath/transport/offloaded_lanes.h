@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 
+#include "common/prefetch.h"
 #include "datapath/transport/offload.h"
 #include "protocol/transport/lane_table.h"
 
@@ -29,6 +30,11 @@ class OffloadedLanes {
   void collect_frames(protocol::Time now, const GapHandler& on_gap);
   /// Returns false if collect_frames() has already reported the packet's frames.
   bool add_packet(const OffloadedPacket& packet);
+  /// Starts loading what add_packet() reads.
+  void prefetch_lane(uint8_t lane) const {
+    common::prefetch_line(&counted_lanes_);
+    common::prefetch_object(&lanes_[lane]);
+  }
   /// The frames that collect_frames() has not seen were admitted after this time.
   protocol::Time get_collected_until() const { return collected_until_; }
 
