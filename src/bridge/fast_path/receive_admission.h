@@ -108,10 +108,50 @@ inline bool is_path_open(datapath::ReceiveTables& tables, datapath::ReceivePeer&
   return true;
 }
 
+/// Call before record_last_packet(), for a packet that goes to the VXLAN device.
+inline void copy_settled_deliveries(datapath::ReceiveTables& tables, const TunnelPacket& packet,
+                                    const datapath::PathDeliveries& deliveries, uint64_t now_ns) {
+  using datapath::SettledDeliveries;
+  const auto path = ReceivePath::from_port(packet.get_source_port(), packet.is_geneve);
+  const datapath::DeliveryKey key = {
+      packet.get_source(), path.get_worker(),
+      static_cast<uint16_t>(path.get_id() | datapath::kSettledPathFlag)};
+  void* entry = find_value(delivery_map, key);
+  if (entry == nullptr) {
+    call_helper<BPF_FUNC_map_update_elem>(&delivery_map, &key, &tables.no_deliveries,
+                                          uint64_t{BPF_NOEXIST});
+    if (entry = find_value(delivery_map, key); entry == nullptr) {
+      return;
+    }
+  }
+  auto& settled = *static_cast<volatile SettledDeliveries*>(entry);
+  const uint32_t frame_count = load_once(deliveries.frame_count);
+  const uint32_t uncounted_count = deliveries.first_version - frame_count;
+  const auto now_us = static_cast<uint32_t>(now_ns / 1000);
+  if (static_cast<int32_t>(uncounted_count - settled.dropped_count) > 0 &&
+      now_us - settled.copied_at_us < 2 * SettledDeliveries::kLifetimeUs) {
+    return;
+  }
+  const uint32_t version = settled.second_version + 1;
+  settled.second_version = version;
+  settled.last_frame_size = deliveries.last_frame_size;
+  settled.last_time_ns = deliveries.last_time_ns;
+  const auto* words = reinterpret_cast<const uint64_t*>(&deliveries.last_headers);
+#pragma unroll
+  for (size_t index = 0; index < sizeof deliveries.last_headers / 8; ++index) {
+    reinterpret_cast<volatile uint64_t*>(&settled.last_headers)[index] = words[index];
+  }
+  settled.last_segment_count = deliveries.last_segment_count;
+  settled.frame_count = frame_count;
+  settled.dropped_count = uncounted_count;
+  settled.copied_at_us = now_us;
+  settled.first_version = version;
+}
+
 inline void record_last_packet(const __sk_buff* skb, const TunnelPacket& packet,
                                const InnerFrame& frame, bool is_parsed, uint64_t now_ns,
                                datapath::PathDeliveries* deliveries) {
-  __sync_fetch_and_add(&deliveries->second_version, 1);
+  __sync_fetch_and_add(&deliveries->second_version, frame.segment_count);
   constexpr uint64_t kMaxSize = sizeof deliveries->last_headers;
   // Only its payload names the last datagram of an aggregate, so that follows the shared headers.
   const uint32_t skipped_size =
@@ -131,7 +171,7 @@ inline void record_last_packet(const __sk_buff* skb, const TunnelPacket& packet,
   deliveries->last_segment_count = frame.segment_count;
   deliveries->last_time_ns = now_ns;
   deliveries->has_later_punt = 0;
-  __sync_fetch_and_add(&deliveries->first_version, 1);
+  __sync_fetch_and_add(&deliveries->first_version, frame.segment_count);
 }
 
 /// Returns the slot of the port's guest if the fast path may deliver to it, or else 0.
@@ -242,11 +282,16 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
     return kPunt;
   }
   datapath::PathDeliveries* deliveries = find_deliveries(packet);
+  const bool is_direct = mode == kReceiveDirect && is_parsed &&
+                         may_skip_stack(skb, packet, frame, group, now_ns) &&
+                         get_port_mode(slot_index) == kBypassPath;
   if (deliveries != nullptr) {
+    if (!is_direct) {
+      copy_settled_deliveries(*tables, packet, *deliveries, now_ns);
+    }
     record_last_packet(skb, packet, frame, is_parsed, now_ns, deliveries);
   }
-  if (mode == kReceiveDirect && is_parsed && may_skip_stack(skb, packet, frame, group, now_ns) &&
-      get_port_mode(slot_index) == kBypassPath) {
+  if (is_direct) {
     if (!decapsulate_packet(skb, packet, frame)) {
       return kDrop;
     }

@@ -3,6 +3,7 @@
 #include "datapath/adopted/punt_tracker.h"
 #include "datapath/adopted/receive_publisher.h"
 #include "datapath/pipeline.h"
+#include "wire/sequence_number.h"
 
 namespace overlay::datapath {
 namespace {
@@ -22,6 +23,33 @@ static_assert(protocol::kPathCount <= 32 &&
               sizeof(PathDeliveries::last_headers) == kRecordedHeadersSize);
 
 protocol::Time to_time(uint64_t time_ns) { return protocol::Time(protocol::Duration(time_ns)); }
+
+/// Returns nothing unless `current` has packets that are still on their way to the VXLAN device.
+std::optional<OffloadedDeliveries> read_settled_deliveries(const ReceiveMaps& maps, DeliveryKey key,
+                                                           const PathDeliveries& current,
+                                                           protocol::Time now) {
+  key.path |= kSettledPathFlag;
+  const std::optional<PathDeliveries> entry = maps.deliveries->find_entry(key);
+  if (!entry) {
+    return std::nullopt;
+  }
+  const auto settled = std::bit_cast<SettledDeliveries>(*entry);
+  // The copy can be newer than `now`.
+  const int32_t age_us = wire::get_sequence_distance(
+      settled.copied_at_us, now.time_since_epoch() / std::chrono::microseconds(1));
+  if (settled.first_version != settled.second_version ||
+      static_cast<uint32_t>(std::abs(int64_t{age_us})) >= SettledDeliveries::kLifetimeUs ||
+      current.second_version - current.frame_count == settled.dropped_count) {
+    return std::nullopt;
+  }
+  return OffloadedDeliveries{.frame_count = settled.frame_count,
+                             .last_delivered_at = settled.last_frame_size != 0
+                                                      ? to_time(settled.last_time_ns)
+                                                      : protocol::kDistantPast,
+                             .last_frame_size = settled.last_frame_size,
+                             .last_segment_count = settled.last_segment_count,
+                             .last_headers = settled.last_headers};
+}
 
 }  // namespace
 
@@ -228,6 +256,14 @@ OffloadedDeliveries KernelReceiver::read_deliveries(wire::Ipv4Address peer, uint
           : std::nullopt;
   if (!deliveries || deliveries->second_version == 0) {
     return {};
+  }
+  // A revoked path drops the packets that are on their way, so its state is final.
+  if (deliveries->second_version != deliveries->frame_count &&
+      protocol::has_path(std::atomic_ref(entry->granted_paths.at(sender_worker)).load(), path)) {
+    if (const std::optional<OffloadedDeliveries> settled = read_settled_deliveries(
+            *maps_, {peer, sender_worker, path}, *deliveries, pipeline_.context.now)) {
+      return *settled;
+    }
   }
   const bool is_consistent = deliveries->first_version == deliveries->second_version;
   // A later packet can miss the classifier, as behind IPsec. But after a pause or a restart, the

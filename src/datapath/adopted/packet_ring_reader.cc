@@ -3,6 +3,7 @@
 #include <atomic>
 #include <utility>
 
+#include "common/cpu_hints.h"
 #include "common/prefetch.h"
 #include "datapath/adopted/transmit_admission.h"
 #include "wire/frame_sample.h"
@@ -21,6 +22,8 @@ constexpr protocol::Duration kMaxBusyInterval = 10ms;
 constexpr protocol::Duration kMinBusyInterval = 1ms;
 /// The records of all lanes. Reading these takes about a tenth of a core.
 constexpr double kMaxBytesPerSecond = 200e6;
+/// A record takes up to about 20 us, and an interrupt can come in between.
+constexpr protocol::Duration kCommitTimeout = 500us;
 constexpr uint64_t kRingPrefetchDistance = 2048;
 constexpr int64_t kMaxByteCostNs = 64 * PacketRing::kMinByteCostNs;
 
@@ -72,6 +75,20 @@ uint64_t PacketRingReader::prefetch_records(const PacketRing& ring, uint16_t sou
   return position;
 }
 
+bool PacketRingReader::wait_for_commit(const PacketRing& ring) {
+  if (std::exchange(awaited_position_, position_) == position_) {
+    return false;
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kCommitTimeout;
+  while (!is_committed(ring, position_)) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return false;
+    }
+    common::pause_cpu();
+  }
+  return true;
+}
+
 void PacketRingReader::read_records(const PacketRing& ring, uint16_t source_port_base,
                                     const Visitor& visit, const Prefetcher& prefetch) {
   const uint64_t end_position = load_shared(ring.end_position);
@@ -83,7 +100,7 @@ void PacketRingReader::read_records(const PacketRing& ring, uint16_t source_port
     }
   }
   uint64_t prefetched_position = position_;
-  while (position_ < end_position && is_committed(ring, position_)) {
+  while (position_ < end_position && (is_committed(ring, position_) || wait_for_commit(ring))) {
     if (prefetch && position_ >= prefetched_position) {
       prefetched_position = prefetch_records(ring, source_port_base, end_position, prefetch);
     }

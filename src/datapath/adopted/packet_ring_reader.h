@@ -38,10 +38,14 @@ class PacketRingReader {
   /// Passes the next records before `end_position` to `prefetch`. Returns the position behind them.
   uint64_t prefetch_records(const PacketRing& ring, uint16_t source_port_base,
                             uint64_t end_position, const Prefetcher& prefetch) const;
+  /// Waits once for the CPU that is writing the next record. Its frame and those of all later
+  /// records may be in a count that the worker has read, and would otherwise have no copy.
+  bool wait_for_commit(const PacketRing& ring);
   /// `buffer_` has the bytes of `record`.
   void visit_record(const PacketRecord& record, const Visitor& visit);
 
   uint64_t position_ = 0;
+  uint64_t awaited_position_ = UINT64_MAX;
   /// PacketRing::end_position and the time at the last adapt_to_rate().
   uint64_t measured_position_ = 0;
   protocol::Time measured_at_ = protocol::kDistantPast;

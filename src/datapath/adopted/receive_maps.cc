@@ -88,10 +88,11 @@ void ReceiveMaps::remove_peer(ReceivePeer& peer) {
   const std::scoped_lock lock(peer_mutex_);
   const wire::Ipv4Address address = std::atomic_ref(peer.address).exchange(0);
   for (uint16_t worker = 0; worker < wire::kMaxWorkerCount; ++worker) {
-    protocol::visit_paths(std::atomic_ref(peer.recorded_paths[worker]).load(),
-                          [&](protocol::PathId path) {
-                            deliveries->remove_entry({address, worker, path});
-                          });
+    protocol::visit_paths(std::atomic_ref(peer.recorded_paths[worker]).load(), [&](protocol::PathId
+                                                                                       path) {
+      deliveries->remove_entry({address, worker, path});
+      deliveries->remove_entry({address, worker, static_cast<uint16_t>(path | kSettledPathFlag)});
+    });
   }
 }
 

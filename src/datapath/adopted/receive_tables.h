@@ -108,7 +108,8 @@ struct DeliveryKey {
 /// See OffloadedDeliveries. The last packet is recorded at the uplink, which has the wire's order.
 struct PathDeliveries {
   /// The classifier raises `first_version` after it has written the `last_` fields, and
-  /// `second_version` before. A reader copies them in the order of their addresses.
+  /// `second_version` before, both by the packet's segments. A reader copies them in the order of
+  /// their addresses.
   uint32_t first_version;
   uint32_t last_frame_size;
   uint64_t last_time_ns;
@@ -123,6 +124,30 @@ struct PathDeliveries {
   uint32_t frame_count;
   uint32_t started_count;
 };
+
+/// While packets are between the uplink and the VXLAN device, PathDeliveries has the last of them
+/// but not their count, which their sender would take for a loss. This is its state before them.
+/// It is in the same map, with kSettledPathFlag in the key's path.
+struct SettledDeliveries {
+  /// A reader uses a copy for this long. The classifier replaces one after twice that time even if
+  /// the count has not caught up, because the packets may have been dropped.
+  static constexpr uint32_t kLifetimeUs = 20'000;
+
+  uint32_t first_version;
+  uint32_t last_frame_size;
+  uint64_t last_time_ns;
+  std::array<uint8_t, 128> last_headers;
+  uint32_t last_segment_count;
+  uint32_t frame_count;
+  /// The difference between the segments that were admitted and counted at the time of the copy.
+  uint32_t dropped_count;
+  uint32_t copied_at_us;
+  uint32_t padding;
+  uint32_t second_version;
+};
+
+inline constexpr uint16_t kSettledPathFlag = 0x100;
+static_assert(sizeof(SettledDeliveries) == sizeof(PathDeliveries));
 
 struct ReceiveTables {
   /// The classifier counts new packets in `period`. `oldest_period` is the same or one less.
