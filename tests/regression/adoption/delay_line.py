@@ -1,4 +1,4 @@
-"""A slow underlay path between two hosts of adoption_fleet, for kernels without netem."""
+"""A slow underlay path between two hosts of an AdoptionFleet, for kernels without netem."""
 
 import fcntl
 import os

@@ -24,8 +24,8 @@ def create_guests(fleet):
     fleet.apply_guests(*guests)
     run_command("sh", "-ec",
                 "sysctl -qw net.ipv4.ip_forward=1 net.ipv4.conf.all.send_redirects=0 "
-                "net.ipv4.conf.underlay.send_redirects=0; "
-                f"ip route add {host.address} dev underlay mtu lock {PATH_MTU}")
+                "net.ipv4.conf.switch.send_redirects=0; "
+                f"ip route add {host.address} dev switch mtu lock {PATH_MTU}")
     peer.run_shell(f"ip route add {host.address} via 192.0.2.250")
     host.config_path.write_text("workers = 2\n" + host.config_path.read_text())
     sender.run_shell(f"ping -c 1 -w 20 {receiver.ipv4}")

@@ -25,7 +25,7 @@ def check_delivery(fleet, is_control):
     sender, receiver = guests
     fleet.apply_guests(*guests)
     run_command("sysctl", "-qw", "net.ipv4.ip_forward=1", "net.ipv4.conf.all.send_redirects=0",
-                "net.ipv4.conf.underlay.send_redirects=0")
+                "net.ipv4.conf.switch.send_redirects=0")
     for host, peer in (fleet.hosts, fleet.hosts[::-1]):
         run_command("ip", "route", "add", host.address, "dev", "switch", "mtu", "lock", path_mtu)
         peer.run_shell(f"ip route add {host.address} via 192.0.2.250")

@@ -19,8 +19,8 @@ def check_signal(fleet, is_control):
     sender, receiver = guests
     fleet.apply_guests(*guests)
     run_command("sh", "-ec", "sysctl -qw net.ipv4.ip_forward=1 net.ipv4.conf.all.send_redirects=0 "
-                "net.ipv4.conf.underlay.send_redirects=0; "
-                f"ip route add {receiver.host.address} dev underlay mtu lock 1400")
+                "net.ipv4.conf.switch.send_redirects=0; "
+                f"ip route add {receiver.host.address} dev switch mtu lock 1400")
     sender.host.run_shell(f"ip route add {receiver.host.address} via 192.0.2.250")
     if not is_control:
         fleet.adopt_hosts(sender.host)
