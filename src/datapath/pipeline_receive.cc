@@ -135,12 +135,18 @@ void Pipeline::handle_packets(std::span<const InboundPacket> packets) {
     decoded.source = vm_index.guess_entry(decoded.source_hash);
     common::prefetch_line(decoded.source);
   }
+  // A host has few destinations, so their entries are cached, and frames often arrive in runs.
+  VmKey previous_key = {.vni = UINT32_MAX};
+  Vm* destination_vm = nullptr;
   for (DecodedPacket& decoded : batch) {
-    // A host has few destinations, so their entries are cached.
     const VmKey key = {decoded.header.vni,
                        ValidatedFrame::from_bytes(decoded.header.frame).destination};
-    decoded.destination =
-        vm_index.confirm_entry(vm_index.guess_entry(VmIndex<Vm>::hash_key(key)), key);
+    if (key != previous_key) {
+      previous_key = key;
+      destination_vm =
+          vm_index.confirm_entry(vm_index.guess_entry(VmIndex<Vm>::hash_key(key)), key);
+    }
+    decoded.destination = destination_vm;
   }
   for (DecodedPacket& decoded : batch) {
     decoded.source = vm_index.confirm_entry(
