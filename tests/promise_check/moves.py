@@ -29,8 +29,7 @@ class Migrator:
         """Returns whether the guest runs on `new_host`."""
         async def switch_over():
             await asyncio.sleep(MEMORY_COPY_S)
-            stop_ns = self._get_time_ns()
-            await self._call_recorder("migrate", vm.index, new_host, downtime_s)
+            stop_ns = await self._call_recorder("migrate", vm.index, new_host, downtime_s)
             self._fleet.add_event("move", start_ns, vm=vm.index, old_host=old_host,
                                   new_host=new_host, stop_ns=stop_ns, is_announced=is_announced)
 

@@ -256,14 +256,14 @@ class Recorder:
     def _handle_request(self, key, request, *arguments):
         if request == "migrate":
             vm_index, host, downtime_s = arguments
-            guest = self._guests[vm_index]
+            guest, stop_ns = self._guests[vm_index], self._get_time_ns()
 
             def announce_guest():
                 if guest.device.count_free_buffers():
                     guest.device.queue_frame(
                         (BROADCAST_MAC + guest.vm.mac + ETHERTYPE_RARP).ljust(60, b"\0"))
                     guest.device.flush()
-                self._reply(key)
+                self._reply(key, stop_ns)
 
             if isinstance(guest.device, TapDevice):
                 guest.device.migrate(downtime_s, announce_guest)

@@ -18,8 +18,6 @@ GAP_TIMEOUT_NS = SECOND_NS // 2
 BRIEF_OUTAGE_NS = 600_000_000
 # An owner change's 2 s and twice that. `take-over` returns after them, but a wave's event may not.
 PACED_RELEASE_NS = 6 * SECOND_NS
-# The recorder stops a guest at its next poll.
-STOP_LATENCY_NS = 20_000_000
 RETIREMENT_NS = SECOND_NS
 SLOW_RETIREMENT_NS = 6 * SECOND_NS
 MTU_RISE_NS = 3 * SECOND_NS
@@ -194,8 +192,7 @@ class Way:
         self.unmanaged_moves = [(move["stop_ns"], end_ns) for move, end_ns
                                 in list_unmanaged_moves(events, plan, source) + arrivals]
         # As with kernel VXLAN, the new port queues the frames that the old one still delivers.
-        self.second_ports = [(move["start_ns"], move["stop_ns"] + STOP_LATENCY_NS)
-                             for move, _ in arrivals]
+        self.second_ports = [(move["start_ns"], move["stop_ns"]) for move, _ in arrivals]
         self._losses += [(*interval, "move from or to an unmanaged host")
                          for interval in self.unmanaged_moves]
         delays += self.unmanaged_moves
