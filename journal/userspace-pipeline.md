@@ -80,11 +80,59 @@ With the tables of 5,000 hosts, `overlayd` had 51 MB of private memory, and each
 Only managed hosts benefit. An unmanaged host's `Peer` has to open its gate before the first frame, and a take-over or hand-back of this host, or a broadcast on a network that spans the fleet,
 creates all of them. None is destroyed while its host is listed, because that would reset its counts without a new incarnation.
 
+## Changes measured within one run
+
+Separate runs cannot resolve less than 25% on a loaded machine. For these rows, a temporary build switched each change on or off at random every 4 or 5 ms,
+and a regression over about 1,000 intervals gave its effect on the frames per CPU second. The standard error is 0.5%, and 1% at 400 peers.
+The machine was a 32-vCPU Xeon virtual machine at a load average of 60 to 80, so the sibling hardware threads were probably busy, and an idle machine may weigh cache misses more.
+
+| Change, gain in % | 64 B | Mix | 1,400 B | 400 peers | Kept |
+|---|---|---|---|---|---|
+| A chunk links its large packets, so that freeing it reads no small one | 0.0 | 6.8 | 0.0 | -0.2 | Yes |
+| Short frames are written first, and a long one is summed just before its copy: to the uplink | 0.2 | 2.1 | 1.6 | -0.5 | Yes |
+| The same order to a guest | 0.8 | 0.3 | 0.5 | 0.6 | Yes, it is the same function |
+| One destination lookup for a run of received frames | 2.4 | 1.1 | 1.7 | 0.7 | Yes |
+| A shorter flow hash for plain IPv4 | 1.3 | 1.8 | 1.1 | 2.0 | Yes |
+| A separate receive loop for plain frames | 0.9 | 1.4 | 0.7 | 2.1 | No: it repeats the checks |
+| `Peer::send()` with its own copy of the plain case | -0.9 | 0.1 | -0.7 | 0.1 | No |
+| Non-temporal stores for the kept copy, with SSE2; with AVX2 | | -1.2; 0.5 | -3.8; 3.1 | | No |
+| The kept copies in huge pages | 0.8 | 1.5 | 1.2 | 1.0 | No: at least 2 MiB for each worker |
+| Chunks for 64 packets instead of 16 | -0.8 | -2.8 | 0.4 | 1.7 | No |
+| Prefetch the uplink's buffers during the lookups | -0.5 | -3.2 | -3.6 | | No |
+| Prefetch the frames' heads within the next loop, instead of in a burst: written; read | -0.2; -0.1 | -1.1; -0.9 | 0.6; 1.0 | -1.0; -0.2 | No |
+| Prefetch into L2 only: the next record; a received Geneve body; a received VXLAN body | | -0.3; -0.1; -1.1 | 0.0; 1.2; -0.1 | | No |
+| One loop that copies a frame for a guest and prefetches a later one | | 0.4 | 0.6 | | No |
+| `rep movsb` without a prefetch, to a guest | | -0.2 | -12.2 | | No |
+| A receipt without a stalled load | | 0.3 | 1.1 | | No |
+| No `run_protocol()` for an obsolete timeout | | | | -0.9 | No. The estimate had been 10 |
+| At least 4 ms between early reports | 0.1 | -1.0 | 3.9 | | No, see below |
+
+The method is biased for a change that postpones work, because the next interval pays for it. An early report at 8 MiB seemed to gain 4 to 10% with intervals of 4 ms.
+The last row has intervals of 16 ms, and its remaining gain may be the same bias. Later reports also leave less of the 32 MiB for an outage.
+
+Removing a promise's work shows the most that any design could gain there:
+
+| Removed, gain in % | 64 B | Mix | 1,400 B | 400 peers |
+|---|---|---|---|---|
+| The kept copy beyond 128 bytes | | 4.7 | 13.0 | |
+| The verification of Geneve checksums | 3.4 | 5.9 | 4.5 | |
+| Receipts | | 2.5 | 2.7 | |
+| The fence after publishing a ring | 0.8 | 0.2 | 0.5 | 1.2 |
+
+We had guessed that long frames wait for memory in bursts that could overlap the lookups. No order of the prefetches gained more than 1%.
+About 30 instructions for each pair of frames cost 1 to 2% at 64 bytes, wherever they are, and no function has more than 13% of the samples.
+
+In `vhost-tcp`, with an error of 1.2%, one contiguous buffer for `sendmmsg()` gained 0.1%, and non-temporal stores lost 4.4%. Reading at most about 256 KiB from the socket gained 2.3 and 3.2%.
+That was not kept, because a short read hides a backlog from the worker's scheduler. The kernel's copies and wakeups are 28% of the workers' samples. The work for each segment that
+one object through the pipeline would save is about 12%, so that was again not built.
+
+With the whole heap in huge pages (`glibc.malloc.hugetlb=1`), 400 peers gained 8% in the median of six alternating pairs of runs. It would cost the memory goals, and was not adopted.
+
 ## Next changes
 
 | Change | Estimated gain |
 |---|---|
-| `run_protocol()` runs three times for each exchange, the last for a timeout that the reply has made obsolete. Skip that one, and skip the lanes of a peer whose paths are healthy | 10% at 400 peers |
+| In `run_protocol()`, skip the lanes of a peer whose paths are healthy | Up to 8% at 400 peers, which is the share of `LaneTable` |
 | Keep the frames for a port across several uplink batches. With 35 ports, each flush has about two frames and three fences | 10% at 400 peers |
 | Verify a checksum while the frame is copied to its guest, and write one crash entry and one receipt for a run of large frames | 15% at 1,400 B. The copy limit was only 1.9 times VPP there, so the goal of 1.5 needs more |
 | Read a peer's 16 lane counts from the classifier in one call, and leave its records in the shared ring until a count shows a loss | The worker has about 12% of the busy samples of `adopted-400-peers`, and these are a fifth of that |

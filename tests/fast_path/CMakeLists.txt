@@ -9,7 +9,8 @@ add_fleet_tests(fast_path test_address_resolution.py
   test_datagrams_that_waited_for_arp_arrive_in_the_order_of_their_port)
 add_fleet_tests(fast_path test_path_selection.py test_ordinary_firewall_keeps_the_fast_path
   test_frames_follow_routes_and_neighbors)
-add_fleet_tests(fast_path test_virtual_links.py)
+add_fleet_tests(fast_path test_virtual_links.py
+  test_payload_of_a_udp_aggregate_is_not_read_as_a_tunnel_packet)
 
 add_fleet_tests(fast_path test_upgrade.py test_handover_from_the_previous_release)
 add_fleet_tests(fast_path test_path_faults.py test_faults_beside_the_previous_release)

@@ -1,12 +1,14 @@
 """A veth uplink passes a kernel's partial checksums and aggregates to a host with TAP ports."""
 
 import os
+import select
 import socket
 import struct
 
 import pytest
 
 from harness import DatagramStream, LinuxGuest, Namespace, TcpStream, wait_until
+from harness.guest import ETHER_TYPE
 from path_checks import adopt_host, assert_clean, serialize_links
 
 UDP_SEGMENT = 103
@@ -73,3 +75,28 @@ def test_tap_port_gets_valid_checksums_over_a_veth_pair(fleet, is_sender_adopted
     assert_clean(*streams)
     assert "InCsumErrors" not in receiver.run_shell("nstat --ignore --noupdate")
     assert tap_host.get_status()["counters"].get("drop_malformed", 0) == 0
+
+
+@pytest.mark.xfail(reason="a UDP socket reports an inner UDP aggregate as a run of datagrams",
+                   strict=True, raises=AssertionError)
+def test_payload_of_a_udp_aggregate_is_not_read_as_a_tunnel_packet(fleet):
+    tap_host, sender_host = fleet.create_hosts(2)
+    neighbor, other_tenant = LinuxGuest(sender_host), LinuxGuest(sender_host, vni=200)
+    serialize_links(neighbor, other_tenant)
+    receiver = create_tap_guest(fleet, tap_host)
+    neighbor.wait_for_ping(receiver.ipv4)
+    other_tenant.run_shell("ip neighbor replace 10.200.0.99 lladdr 52:54:00:00:00:64 dev eth0")
+    addresses = bytes.fromhex((receiver.mac + neighbor.mac).replace(":", ""))
+    tunnel_packet = struct.pack("!II", 0x08000000, 100 << 8) + addresses + ETHER_TYPE.to_bytes(2)
+    # The VXLAN, Ethernet, IPv4 and UDP headers.
+    payload = bytes(SEGMENT_SIZE - 50) + tunnel_packet.ljust(SEGMENT_SIZE, b"\0")
+    with receiver.enter_namespace():
+        sniffer = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+    with other_tenant.enter_namespace():
+        client = socket.socket(type=socket.SOCK_DGRAM)
+    with sniffer, client:
+        sniffer.bind(("eth0", ETHER_TYPE))
+        client.sendmsg([payload], [(socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", SEGMENT_SIZE))],
+                       0, ("10.200.0.99", 9))
+        neighbor.wait_for_ping(receiver.ipv4)
+        assert not select.select([sniffer], [], [], 0)[0], "a frame has crossed from VNI 200 to 100"
