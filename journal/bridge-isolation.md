@@ -63,3 +63,27 @@ admits only one new port in that state, whatever its address.
 | A VM's shutdown blocked another overlay's bridge with the same VNI on port 8472, although it had the alias `overlay-host-bridge` | The alias exempts it |
 
 [A fragment's class](bugs/conntrack-changes-fragment-class.md) and [a host-only bridge with only new ports](bugs/restarted-guests-of-host-bridge.md) were fixed later.
+
+## A reused ifindex
+
+The set of attached ports outlives a deleted port while `overlayd` is down. A new device with that ifindex got the bridge's frames. In the other direction,
+the classifier's stale entry made its frames those of the deleted guest.
+
+| Option | Outcome |
+|---|---|
+| The keeper removes a deleted port from the set | Not built. It races with the new port, and the keeper can be down too |
+| Key the set by ifindex and name | Not built. Hypervisors reuse names, and a rename would cut a guest off |
+| The sender's classifier marks the frame | Proves only the input port |
+| **A device group, which rules can match and which ends with the device** | Chosen |
+
+An operator's own group is left alone, because firewalls match on it. So a successor that is created in such a group still passes.
+
+A hand-back resets the group only once the keeper's mirror has gone, and waits 1 s for that. The mirror of a paused keeper would otherwise block the ports.
+
+The group also gave the `forward` chain a first rule without a set, on which the original and the mirror always agree: see [the fast path's speed](fast-path-speed.md).
+
+## The filters of an `external` VXLAN device
+
+The [detour](bugs/late-vxlan-filter-not-applied.md) relied on `encap_bypass_if_local()`, which `vxlan_xmit_one()` skips for a frame with tunnel metadata. With the detour's entries
+for each VNI, such a device encapsulates the frame to 127.0.0.1 and receives it again, with its hash and its VNI. The socket lookup had to leave that address to the kernel.
+The frames cross the firewall's rules for `lo`, and are lost if those drop them.

@@ -50,3 +50,34 @@ That is the traced cause of waits in a run with logging, and the presumed one of
 
 A standing TCP backlog made the classifier drop all packets of its flow group, so UDP between the same VMs was lost, and it began after 1,536 frames, which a sender's finite backlog reaches.
 It now drops only TCP, and only after 100 ms. Other protocols are dropped once the socket is full, instead of half full.
+
+## The dead path again
+
+The guess above, that the records have another order than the wire, explained only a small part. A trace of every report whose count differed from its last frame's number had 392 and 1,659 such
+lines in two failed runs. Nearly all came in pairs such as -45 and +45: the classifier records a path's last packet at the uplink, and counts it at the VXLAN device, one queue later.
+The sender took each pair as evidence of a lossy path. That had two effects:
+
+- At the fence it gave up the frames of the millisecond behind the last delivered one. Both traced losses were of this kind.
+- If 110 ms lay between the two reports, it had forgotten the first. The second then looked like frames that had overtaken, which makes a path unrepeatable for 2 s.
+
+| Option | Outcome |
+|---|---|
+| Forget missing frames later | Not built. An old loss would then hide an early frame, which would be sent twice |
+| Report no last frame, or no count, while packets are in the queue | Not built. The sender would free lost frames without their too-big signals |
+| A protocol field for the queued frames | Not built. It is exact, but every decision on a drain would need it |
+| Report the previous report's state again | Not built. It can be older than the 110 ms after which a frame counts as lost |
+| **The classifier copies the path's state before each burst** | Chosen. The sender sees a request that has overtaken the burst, which it already handles |
+
+The copy is a second entry in `delivery_map`, so no map changed its layout. It costs a lookup for each packet that goes through the stack, and 150 bytes for each burst.
+
+The ring's reader also stopped at a record that another CPU was still writing, and the frames from there on were counted without a copy. It now waits up to 0.5 ms.
+No trace had such a gap after that change, and none was taken before it.
+
+Each run below has the test's two stages, on four cores at a load average of 50 to 130. The sets ran one after the other.
+
+| Version | Failed runs | Mismatched reports in a run |
+|---|---|---|
+| Before | 4 of 8 | |
+| With the reader's wait | 2 of 6 | 400 to 1,700 |
+| Only with the sender's change of e55f2591, which gives frames up only after an unexplained loss | 1 of 10 | |
+| With the reader's wait and the copy | 0 of 6 | About 15 |
