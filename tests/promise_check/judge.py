@@ -243,6 +243,8 @@ class Judge:
     def _check_signal(self, row, destination, way, signal_ns, mtu, is_delivered):
         sent_ns, ip_size = row[0], row[5]
         lowest_mtu = way.get_lowest_mtu(sent_ns, signal_ns)
+        if way.is_remembered_mtu(mtu, sent_ns, signal_ns):
+            lowest_mtu = mtu
         detail = f", MTU {mtu} after {(signal_ns - sent_ns) / 1e6:.0f} ms"
         if not lowest_mtu <= mtu < ip_size:
             self._report("P5 false signal", row, destination, f"{detail}, {lowest_mtu} fits")

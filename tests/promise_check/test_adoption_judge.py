@@ -60,6 +60,11 @@ REQUEST, REQUEST_ARRIVAL = send(0, time_s=3), receive(0, time_s=3.001)
 REPLY, REPLY_ARRIVAL = send(1, -1, SERVER, CLIENT), receive(1, SERVER, CLIENT)
 AT_HOST_STACK = (convert_to_ns(10.001), SERVER.host, KIND_HOST_STACK, CLIENT.index, 1, 0)
 SIGNAL = (convert_to_ns(10.1), CLIENT.index, KIND_TOO_BIG, CLIENT.index, 1, 1450)
+VHOST_FRAME = send(1, EDITED_PORT_FLOW, VHOST_NEIGHBOR, time_s=20, ip_size=1451)
+VHOST_SIGNAL = (convert_to_ns(20.1), VHOST_NEIGHBOR.index, KIND_TOO_BIG, VHOST_NEIGHBOR.index, 1,
+                1450)
+OLD_MTU_FAULT = make_event("mtu", 7, 8, pairs=[[VHOST_NEIGHBOR.host, SERVER.host]], mtu=1500,
+                           icmp=True)
 RULE_ADDED = make_event("rule", 4, 5, is_allowed=True)
 EDITED_PORT_FRAME = send(flow=EDITED_PORT_FLOW)
 SWITCHED = make_event("stage", 3, 4, stage="switched")
@@ -131,6 +136,10 @@ CASES = {
     "signal for a delivered frame long after that fall": (
         "P5 signal for a delivered frame", [send(ip_size=1451)], [receive(), SIGNAL],
         [make_event("mtu", 7.9, 14, pairs=FORWARD, mtu=1500)]),
+    "signal with an old MTU for an unmanaged host": (
+        None, [VHOST_FRAME], [VHOST_SIGNAL], [RULE_ADDED, hand_back(SERVER), OLD_MTU_FAULT]),
+    "signal with an old MTU for an adopted host": (
+        "P5 false signal", [VHOST_FRAME], [VHOST_SIGNAL], [RULE_ADDED, OLD_MTU_FAULT]),
     "closed port denied": (None, [send(flow=CLOSED_PORT_FLOW)], [], []),
     "closed port reached": (BYPASSED, [send(flow=CLOSED_PORT_FLOW)], [receive()], []),
     "closed port reached from an unmanaged host": (

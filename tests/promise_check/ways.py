@@ -171,6 +171,7 @@ class Way:
                 if is_forward and (event["type"] in CRASH_TYPES
                                    or self._may_lose_to_overflow(event)):
                     self._losses.append((*interval, event["type"]))
+        self._remembered_mtus = self._list_remembered_mtus(plan, events)
         downtimes = [(move["stop_ns"], move["end_ns"]) for move in select_events(events, "move")
                      if move["vm"] in (source.index, destination.index)]
         self._losses += select_stacked_faults(partitions, blockers)
@@ -225,6 +226,16 @@ class Way:
             if start_ns <= min(event["end_ns"], *(stay[1] for stay in stays)):
                 yield start_ns, is_forward
 
+    def _list_remembered_mtus(self, plan, events):
+        """An Ethernet uplink keeps the MTU from an ICMP error while its peer stays unmanaged."""
+        return [(max(event["start_ns"], source[0], destination[0]),
+                 min(end_ns, source[1], destination[1]), event["mtu"])
+                for event in select_events(events, "mtu") if event.get("icmp")
+                for source, destination in itertools.product(self._sources, self._destinations)
+                if [source[2], destination[2]] in event["pairs"] and source[2] in plan.vhost_hosts
+                for start_ns, end_ns in list_unmanaged_intervals(events, plan, destination[2])
+                if start_ns <= event["end_ns"] and event["start_ns"] <= end_ns]
+
     def _may_lose_to_overflow(self, event):
         """A frame passes no uplink queue of its source's host, unless that VM moves."""
         sources, destinations = self.list_hosts(event["start_ns"], event["end_ns"])
@@ -270,6 +281,10 @@ class Way:
             self.get_lowest_mtu(sent_ns, due_ns, may_have_options=False) < ip_size
             <= UNDERLAY_MTU - VXLAN_OVERHEAD
             and has_overlap(self.unmanaged_destinations, sent_ns, due_ns))
+
+    def is_remembered_mtu(self, mtu, start_ns, end_ns):
+        return has_overlap([entry for entry in self._remembered_mtus
+                            if entry[2] - VXLAN_OVERHEAD == mtu], start_ns, end_ns)
 
     def get_lowest_mtu(self, start_ns, end_ns, may_have_options=True):
         """Returns the largest IP packet that fits whichever path and format may be in use."""
