@@ -15,7 +15,11 @@ and with it the tags from the deleted domain, to the next port with that address
 The mark is checked only when a port gets its VM. Otherwise a change of a running domain's tags would cut it off until a controller answered.
 A migration can give the destination's domain other tags, which would block the guest for good. So the entry follows the destination's tags once the move is armed.
 
-A persistent TAP device that the next domain reuses while the agent is down keeps its mark. libvirt does that only with `managed='no'`.
+A persistent TAP device outlasts its domain, and so did the mark. The mark now includes the count of the device's carrier changes, and `overlayd` records that count
+in the classifier's entry of the port. A record in its memory would not have survived a handover.
+
+**Wrong guess:** that blocking the port was enough. The test failed in about a quarter of its runs under load, because Linux announces a carrier up to a second late, and the next guest read
+the frames that had been queued meanwhile. `overlayd` now empties the queue too, after the relay has stopped delivering. Before that order, 2 of 12 runs still failed. [The window itself remains](bugs/persistent-tap-keeps-tags-without-overlayd.md).
 
 ## Migrations without libvirt
 
@@ -27,10 +31,19 @@ The old host must consent to a move, and without libvirt it could not tell a mig
 | Ask whether the old guest still reads its TAP device | Not built. It works for any QEMU, but only after the arrival, so it still loses the frames of two reports and a commit |
 | QEMU's migration thread | It has a name only with `debug-threads=on`, which Incus does not set, and it ends before the guest arrives |
 | **Proxmox's `lock: migrate`** | Chosen. The lock precedes the destination's QEMU and outlasts the source's |
-| The operations of Incus's API | Not built. No file shows them, so the agent would need a client of its event stream |
+| **The operations of Incus's API** | Chosen. The source's server runs "Migrating instance" from before the destination's QEMU starts until its own has stopped |
+| Polling those operations | Not built. In a cluster, each request goes to every member that has an operation. The agent subscribes to the event stream instead |
 
 **Wrong guess:** the first version gave each guest one role for the whole lock, from where its configuration was first seen. A second migration that began within
 one poll of the first then found the host still a destination. Now a host that has the locked configuration always consents.
+
+A probe of the old TAP device would also take a paused or descheduled guest for one that has left, so a standing false claim would succeed in the end.
+A hypervisor that tells nothing therefore stays cut off until its old port has gone.
+
+**Wrong guess:** that the destination has `backup.yaml` before the guest arrives. With shared storage Incus writes it afterwards, so the agent asks the API for the devices' names.
+
+**Wrong guess:** that a running old port means a failed migration. `overlayd` itself keeps that device open after QEMU has exited, and an arrival that was recorded
+late then became a cold move, which lost 1,170 frames in the promise check. A cancellation now needs the domain.
 
 The formats of both platforms come from their source. The tests write those files themselves, and neither platform was run.
 

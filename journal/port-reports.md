@@ -78,8 +78,25 @@ With incremental binding, on four CPUs of a machine with a load average near 100
 That suggested that an idle machine would meet the goal. **It does not.** On an idle AMD EPYC with 32 virtual CPUs, three runs with libvirt's evidence had
 a median of 183 to 195 ms and a p99 of 314 to 324 ms. An RCU grace period takes about 30 ms there, so the median is about six of them.
 
-They were not traced. The candidates are the port's two tcx attachments, the relay's one, the changes of both devices' `txqueuelen`, and closing the previous
-VM's relay. The next step is to take them out of the path: keep a few relays attached in advance, and close old ones on another thread.
+`strace` and the kernel's behavior explain them. Linux 6.18 holds the RTNL lock for a grace period whenever it adds or removes a tcx program. Linux 7.3, on the loaded machine, adds one in
+10 to 30 µs, which is why the loaded machine was faster. Each sample paid for two programs on the port, one on the relay, one on the hold device for the `txqueuelen` change,
+and the removal of that device and of the previous VM's relay.
+
+The relay now has a `clsact` filter, and the hold device is kept. Three alternating runs on an idle machine with Linux 6.18, of 100 VMs and 20 networks:
+
+| | 292ff587 | 71a686bf |
+|---|---|---|
+| New VM, median | 181, 192, 188 ms | 138, 133, 133 ms |
+| New VM, p99 | 309, 292, 285 ms | 195, 221, 201 ms |
+| New port of a declared VM, median | 73, 76, 68 ms | 44, 46, 44 ms |
+| Take-over | 4.0, 3.6, 3.5 s | 3.6, 3.4, 3.4 s |
+| Hand-back | 3.4, 3.4, 3.5 s | 3.2, 3.1, 3.0 s |
+
+The goal is met in one run of three. The two changes were not measured apart, and the remaining 133 ms were not traced on that kernel. The port's two programs are part of them,
+and the agent's scan waits for the same lock.
+
+The six programs of a network cannot be batched: no call takes two devices, and threads would queue for the RTNL lock. `clsact` needs no grace period, but adding it drops
+a live device's packets and excludes libvirt's ingress qdisc. So a hand-back only lets the agent work while it detaches, which until then had left moving VMs unreachable.
 
 ## Wrong guesses
 

@@ -464,6 +464,7 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
       identify_ports(ports, interfaces, !network.policy.allows_all());
 
   std::map<uint64_t, uint32_t> slot_by_mac;
+  std::vector<const Link*> reused_ports;
   for (const PortEvidence& port : ports) {
     const uint32_t slot_index = slot_by_ifindex_[port.link->ifindex];
     uint64_t& mac = mac_by_ifindex[port.link->ifindex];
@@ -477,8 +478,10 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
         mac == port.current_mac && (checked_carrier_id == 0 || checked_carrier_id == carrier_id);
     if (tag_hash != 0 && !is_same_guest &&
         read_port_mark(*port.link, PortMark::kTagHash) != make_tag_mark(tag_hash, carrier_id)) {
-      mac = 0;
       clear_identity(steering_.get_slots()[slot_index]);
+      if (std::exchange(mac, 0) == port.current_mac) {
+        reused_ports.push_back(port.link);
+      }
       if (port.link->has_carrier) {
         state_->problems.push_back(
             fmt::format("port {} of bridge {} is blocked: the agent has not found the tags of its "
@@ -509,6 +512,13 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
   }
   attach_relays(network, links, {.role = kRoleRelay, .vni = vni, .tunnel_ifindex = tunnel_ifindex},
                 slot_by_mac);
+  // Linux announces a carrier up to a second late, so the next guest's queue can have frames for
+  // the previous one. No relay leads to these ports any more.
+  for (const Link* port : reused_ports) {
+    for (const Link* tap : list_guest_taps(links, *port)) {
+      record_failure(*tap, [&] { purge_tap_queues(netlink_, *tap); });
+    }
+  }
   for (const PortEvidence& port : ports) {
     const uint32_t slot_index = slot_by_ifindex_[port.link->ifindex];
     SteeringSlot& slot = steering_.get_slots()[slot_index];

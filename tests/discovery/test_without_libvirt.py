@@ -1,6 +1,8 @@
 """Guests of Proxmox VE, of Incus, and of a hypervisor that tells the agent nothing."""
 
 import dataclasses
+import fcntl
+import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -138,13 +140,21 @@ def test_incus_guest_moves_only_while_its_own_host_migrates_it(fleet):
     assert find_vm(fleet, guest.mac)["host"] == "h1"
 
 
+def pause_agent(host):
+    """A take-over would wait for an agent that is paused while it has the host's lock."""
+    with open(f"/run/netns/{host.name}") as host_lock:
+        fcntl.flock(host_lock, fcntl.LOCK_EX)
+        host.agent.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, host.agent.pid, os.WSTOPPED)
+
+
 def test_first_frames_of_a_new_guest_wait_for_a_late_report(fleet):
     h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=2,
                                     layout=Layout(has_libvirt_addresses=False))
     peer = TapGuest(h1)
     peer.announce_address()
     wait_for_vm(fleet, peer.mac)
-    h1.agent.send_signal(signal.SIGSTOP)
+    pause_agent(h1)
     stream = FrameStream(TapGuest(h1), peer, 100)
     wait_until(lambda: stream.sent_count >= 250, "the guest has sent for 2.5 s")
     h1.agent.send_signal(signal.SIGCONT)
@@ -172,7 +182,7 @@ def test_guest_that_is_unidentified_at_the_take_over_loses_no_frame(fleet):
     for guest in (peer, neighbor):
         guest.announce_address()
         wait_for_vm(fleet, guest.mac)
-    h1.agent.send_signal(signal.SIGSTOP)
+    pause_agent(h1)
     stream = FrameStream(TapGuest(h1), peer, 100)
     stream.wait_for_progress()
     # Without --force, only a port that appears after the command's last check is unidentified.

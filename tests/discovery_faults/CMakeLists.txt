@@ -13,5 +13,6 @@ add_fleet_tests(discovery_faults test_restore.py
 add_fleet_tests(discovery_faults test_reuse.py
   test_persistent_tap_device_does_not_keep_its_tags
   test_port_name_is_reused_in_another_network
+  test_reused_tap_device_gets_no_frame_while_overlayd_is_down
   test_successor_does_not_get_the_tags_of_a_deleted_vm)
 add_fleet_tests(discovery_faults test_state_file.py test_host_recovers_from_a_damaged_state_file)

@@ -143,3 +143,21 @@ def test_persistent_tap_device_does_not_keep_its_tags(fleet, recorder, outage,
     recorder.wait_for_connectivity([successor, ordinary])
     assert find_vm(fleet, successor.mac)["tags"] == [1]
     assert privileged not in recorder.list_peers(successor)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only overlayd notices that another hypervisor has opened the device")
+def test_reused_tap_device_gets_no_frame_while_overlayd_is_down(fleet, recorder):
+    deleted, *_ = create_tagged_guests(fleet, recorder, first_type=PersistentTapGuest)
+    host = deleted.host
+    neighbor = TapGuest(host)
+    write_domain(host, neighbor, tags="7")
+    recorder.wait_for_connectivity([deleted, recorder.add_guest(neighbor)])
+    kill_process(host, "overlayd")
+    recorder.delete_guest(deleted)
+    remove_domain(host, deleted)
+    successor = PersistentTapGuest(host, deleted)
+    write_domain(host, successor)
+    recorder.add_guest(successor)
+    recorder.wait_for_rounds(100)
+    assert neighbor not in recorder.list_peers(successor)
