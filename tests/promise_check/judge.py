@@ -159,7 +159,7 @@ class Judge:
     def _check_flooded_copy(self, row, receiver, time_ns):
         """A Linux bridge floods a unicast frame within its network, where the rules still apply."""
         way = self._get_way(row[1], receiver)
-        if receiver == row[1] and has_overlap(way.second_ports, row[0], row[0]):
+        if receiver == row[1] and has_overlap(way.second_ports, row[0], time_ns):
             return
         if (receiver not in self._peers[row[1]]
                 or self._vms[receiver].host not in self._record.plan.kernel_hosts):

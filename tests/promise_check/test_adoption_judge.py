@@ -106,6 +106,11 @@ CASES = {
     "repeated after a move from an unmanaged host": (
         "P6 duplicated", [send()], [receive(), receive()],
         [hand_back(SERVER), move_vm(SERVER, 9.9)]),
+    "returned to its sender in a move": ("P2 misdelivered", [send()], [
+        receive(), receive(receiver=CLIENT, time_s=11)], [move_vm(CLIENT, 10.9)]),
+    "returned to its sender in a move from an unmanaged host": (None, [send()], [
+        receive(), receive(receiver=CLIENT, time_s=11)],
+        [hand_back(CLIENT), move_vm(CLIENT, 10.9)]),
     "changed": ("P6 corrupted", [send()], [receive(checksum=0)], [hand_back(SERVER)]),
     "delayed by a hand-back": (DELAYED, [send()], [receive(time_s=10.5)], [
         change_owner("hand_back", SERVER, 9, 11)]),
