@@ -1,5 +1,6 @@
 # No I/O: the simulation links it too.
-add_library(overlay_host_state STATIC membership/host_state.cc membership/table_set.cc)
+add_library(overlay_host_state STATIC
+  membership/host_state.cc membership/start_sequence.cc membership/table_set.cc)
 target_link_libraries(overlay_host_state PUBLIC overlay_host_api)
 
 overlay_add_proto(overlay_daemon_schema FILES admin.proto state.proto LIBRARIES overlay_schema)
@@ -13,7 +14,7 @@ target_link_libraries(overlay_controller_client PUBLIC overlay_credentials overl
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX
-  "/(admin_channel|codecs_[a-z]+|controller_client|host_state|keeper_protocol|main|table_set)[.]cc$")
+  "/(admin_channel|codecs_[a-z]+|controller_client|host_state|keeper_protocol|main|start_sequence|table_set)[.]cc$")
 add_library(overlay_daemon STATIC ${sources})
 target_link_libraries(overlay_daemon PUBLIC
   overlay_admin overlay_bridge overlay_controller_client overlay_datapath overlay_host_state overlay_http overlay_io overlay_rule_text

@@ -19,12 +19,9 @@ namespace overlay::daemon {
 namespace {
 
 using namespace std::chrono_literals;
-using datapath::TableSource;
+using protocol::TableSource;
 
 constexpr uint32_t kHostApiVersion = 1;
-/// Unless a witness confirms the saved tables, a starting host gives the controllers this long to
-/// answer before it forwards from them.
-constexpr protocol::Duration kRejoinTimeout = 500ms;
 /// Telemetry, and retries of failed saves and ports.
 constexpr protocol::Duration kPeriodicInterval = 1s;
 /// This long after the last packet every lease has expired, so the engines' reports stay the same.
@@ -46,6 +43,17 @@ size_t read_anonymous_memory_size() {
   size_t shared_page_count = 0;
   std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count >> shared_page_count;
   return (resident_page_count - shared_page_count) * ::getpagesize();
+}
+
+StartSequence::StreamError classify_stream_error(const grpc::Status& status) {
+  switch (status.error_code()) {
+    case grpc::StatusCode::NOT_FOUND:
+      return StartSequence::StreamError::kUnknownHost;
+    case grpc::StatusCode::DATA_LOSS:
+      return StartSequence::StreamError::kRestoredStore;
+    default:
+      return StartSequence::StreamError::kOther;
+  }
 }
 
 protocol::RevisionCheck& get_revision_check(Worker& worker) {
@@ -78,7 +86,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
       host_(mode == StartMode::kHandover
                 ? take_over_host(get_dependencies(), event_thread_.get_loop(), on_ready_)
                 : open_host()),
-      handover_(config, loop_, host_, gate_,
+      handover_(config, loop_, host_, start_barrier_,
                 {.collect_notifications =
                      [this] {
                        event_thread_.stop();
@@ -105,9 +113,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
                   *message.mutable_result() = std::move(result);
                   controller_.send_message(std::move(message));
                 }),
-      fence_timer_(loop_, [this] { become_live_if_allowed(); }),
-      gate_timer_(loop_, [this] { become_live_if_allowed(); }),
-      rejoin_timer_(loop_, [this] { become_live_if_allowed(); }),
+      start_timer_(loop_, [this] { on_start_timeout(); }),
       objection_timer_(loop_, [this] { abandon_outdated_tables(); }),
       slow_save_timer_(loop_,
                        [this] {
@@ -122,6 +128,9 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
   ::dup3(host_.lock.get(), save_lock_.get(), O_CLOEXEC);
   periodic_timer_.start(kPeriodicInterval);
   if (host_.data_plane) {
+    start_sequence_ = std::make_unique<StartSequence>(host_.state, StartSequence::Options{},
+                                                      get_monotonic_time());
+    start_sequence_->on_live();
     // The old process may have acknowledged a reload since this one read the file.
     try_reload_control_keys();
     host_.events->write_queues();
@@ -138,29 +147,7 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
   if (mode == StartMode::kColdStart) {
     wire::set_vxlan_port(host_.state.get_tables().get_vxlan_port());
   }
-  const StateFile::CopyStatus copy_status = state_file_.read_copy_status();
-  if (copy_status == StateFile::CopyStatus::kProvisional) {
-    provisional_tables_.restore_mark();
-  }
-  // An unmanaged host has no witnesses, and its kernel carries its frames.
-  if (copy_status == StateFile::CopyStatus::kMissing &&
-      !host_.state.get_tables().is_unmanaged(config.uplink.address)) {
-    table_source_ = TableSource::kEarlierBoot;
-    needs_controller_tables_ = host_.state.get_tables().has_unmanaged_peer();
-  }
-  host_.events->load_events();
-  if (const auto delay = gate_.compute_fence_delay(); delay > 0s) {
-    spdlog::info("waiting {} ms, until the previous process's fence has expired", delay / 1ms);
-    fence_timer_.start(delay);
-  }
-  if (const auto delay = gate_.compute_lease_delay(config.uplink.formats); delay > 0s) {
-    spdlog::info(
-        "waiting up to {} ms, until no peer holds a lease for {}", delay / 1ms,
-        fmt::join(get_format_names(gate_.get_leaving_formats(config.uplink.formats)), ", "));
-    gate_timer_.start(delay);
-  }
-  rejoin_timer_.start(kRejoinTimeout);
-  become_live_if_allowed();
+  begin_start_sequence();
 }
 
 void Daemon::run_forever() {
@@ -287,79 +274,82 @@ CounterMap Daemon::collect_counters() const {
   return counters;
 }
 
-bool Daemon::has_usable_state() const {
-  const HostState& state = host_.state;
-  return state.get_tables().is_loaded() && state.get_assignment() &&
-         (state.has_rejoined() ||
-          (!is_absent_from_inventory_ &&
-           !find_build_conflict(config_.uplink.formats, *state.get_assignment()) &&
-           (wire::has_format(config_.uplink.formats, wire::kOldFormat) ||
-            state.get_tables().find_exempt_peer() == nullptr)));
+bool Daemon::has_controller_tables() const {
+  return start_sequence_->get_table_source() == TableSource::kController;
 }
 
-bool Daemon::may_trust_tables() const {
-  const bool has_tried_controllers =
-      !rejoin_timer_.is_pending() || endpoint_errors_.size() == config_.controller.endpoints.size();
-  const bool is_confirmed = start_check_ && start_check_->get_check().are_tables_confirmed();
-  switch (table_source_) {
-    case TableSource::kController:
-      return true;
-    case TableSource::kThisBoot:
-      return has_tried_controllers || is_confirmed;
-    case TableSource::kEarlierBoot:
-      return has_tried_controllers && is_confirmed && !needs_controller_tables_ &&
-             !provisional_tables_.is_outdated(host_.state.get_tables().get_revision());
+void Daemon::begin_start_sequence() {
+  const StateFile::CopyStatus copy_status = state_file_.read_copy_status();
+  if (copy_status == StateFile::CopyStatus::kProvisional) {
+    provisional_tables_.restore_mark();
   }
-  return false;
+  host_.events->load_events();
+  const StartSequence::Options options = {
+      .build_formats = config_.uplink.formats,
+      .table_source =
+          find_table_source(host_.state, copy_status != StateFile::CopyStatus::kMissing),
+      .is_revision_outdated =
+          provisional_tables_.is_outdated(host_.state.get_tables().get_revision()),
+      .lease_delay = start_barrier_.compute_lease_delay(config_.uplink.formats),
+      .fence_delay = start_barrier_.compute_fence_delay()};
+  start_sequence_ = std::make_unique<StartSequence>(host_.state, options, get_monotonic_time());
+  if (options.fence_delay > 0s) {
+    spdlog::info("waiting {} ms, until the previous process's fence has expired",
+                 options.fence_delay / 1ms);
+  }
+  if (options.lease_delay > 0s) {
+    spdlog::info("waiting up to {} ms, until no peer holds a lease for {}",
+                 options.lease_delay / 1ms,
+                 fmt::join(get_format_names(start_sequence_->get_leaving_formats()), ", "));
+  }
+  restart_start_timer();
+  become_live_if_allowed();
+}
+
+void Daemon::on_start_timeout() {
+  start_sequence_->on_timeout(get_monotonic_time());
+  restart_start_timer();
+  become_live_if_allowed();
+}
+
+void Daemon::restart_start_timer() {
+  if (const protocol::Time deadline = start_sequence_->get_deadline();
+      deadline != protocol::kNever) {
+    start_timer_.start(deadline - get_monotonic_time());
+  }
 }
 
 void Daemon::begin_start_check() {
-  const TableSet& tables = host_.state.get_tables();
-  const wire::FormatSet leaving_formats =
-      gate_timer_.is_pending() ? gate_.get_leaving_formats(config_.uplink.formats) : 0;
   kept_sockets_.fetch_sockets(config_.uplink);
-  if (leaving_formats != 0 || table_source_ == TableSource::kEarlierBoot) {
+  if (!start_sequence_->may_keep_sockets()) {
     kept_sockets_.close_sockets();
   }
-  // The list includes this host. A start check would discard the frames in kept sockets, and after
-  // a crash it only shortens the wait for a controller.
-  const bool needs_witnesses = !may_trust_tables() && !kept_sockets_.has_uplinks() &&
-                               (table_source_ == TableSource::kEarlierBoot ||
-                                tables.get_witness_list().witnesses_size() > 1);
-  if (start_check_ || (leaving_formats == 0 && !needs_witnesses)) {
+  const std::optional<StartSequence::CheckPlan> plan =
+      start_sequence_->plan_check(kept_sockets_.has_uplinks());
+  if (start_check_ || !plan) {
     return;
   }
-  if (table_source_ == TableSource::kEarlierBoot) {
-    start_error_ = fmt::format(
-        provisional_tables_.is_outdated(tables.get_revision())
-            ? fmt::runtime("waiting for a controller: table revision {} is outdated")
-            : fmt::runtime(
-                  "waiting for a controller, or for a witness to confirm table revision {}"),
-        tables.get_revision());
-    if (needs_controller_tables_) {
-      start_error_ = fmt::format(
-          "waiting for a controller: table revision {} is from an earlier boot, and has an "
-          "unmanaged peer",
-          tables.get_revision());
-    }
+  if (std::string wait = start_sequence_->describe_table_wait(); !wait.empty()) {
+    start_error_ = std::move(wait);
     spdlog::info("{}", start_error_);
   }
   const auto start_runner = [&](wire::FormatSet formats) {
     start_check_ = std::make_unique<StartCheckRunner>(
         config_.uplink, DataPlane::make_engine_config(get_dependencies(), host_.record),
-        tables.make_snapshot(), datapath::StartCheck::Options{table_source_, formats}, loop_,
+        host_.state.get_tables().make_snapshot(),
+        datapath::StartCheck::Options{start_sequence_->get_table_source(), formats}, loop_,
         [this] { on_start_check_polled(); });
     adopted_ports_.set_uplink(start_check_->get_first_uplink());
   };
   try {
-    start_runner(leaving_formats);
+    start_runner(plan->leaving_formats);
   } catch (const std::system_error& error) {
-    if (leaving_formats == 0) {
+    if (plan->leaving_formats == 0) {
       throw;
     }
-    // Another program may have the port of a format that this build lacks. `gate_timer_` remains.
+    // Another program may have the port of a format that this build lacks. The leases still expire.
     spdlog::warn("cannot ask the lease holders: {}", error.what());
-    if (needs_witnesses) {
+    if (plan->needs_witnesses) {
       start_runner(0);
     }
   }
@@ -367,8 +357,7 @@ void Daemon::begin_start_check() {
 
 void Daemon::on_start_check_polled() {
   const protocol::WitnessCheck& check = start_check_->get_check().get_witness_check();
-  if (check.get_phase() == protocol::WitnessCheck::Phase::kOutdated &&
-      table_source_ != TableSource::kController) {
+  if (check.get_phase() == protocol::WitnessCheck::Phase::kOutdated && !has_controller_tables()) {
     const std::string error = fmt::format(
         "waiting for a controller: the saved tables have revision {}, and witness {} requires {}",
         host_.state.get_tables().get_revision(), common::format_ipv4(check.get_objection().witness),
@@ -381,19 +370,22 @@ void Daemon::on_start_check_polled() {
 }
 
 void Daemon::become_live_if_allowed() {
-  if (host_.data_plane || !has_usable_state()) {
+  if (!start_sequence_->may_open_uplinks()) {
     return;
   }
   begin_start_check();
-  const bool has_passed_gate =
-      !gate_timer_.is_pending() || (start_check_ && start_check_->has_passed_gate());
-  if (!has_passed_gate || fence_timer_.is_pending() || !may_trust_tables()) {
-    return;
+  const auto result = start_check_ ? start_check_->get_result() : StartSequence::CheckResult{};
+  if (start_sequence_->get_phase(result) == StartSequence::Phase::kReady) {
+    become_live();
   }
+}
+
+void Daemon::become_live() {
+  start_sequence_->on_live();
   const HostState& state = host_.state;
   const schema::Assignment& assignment = state.get_assignment().value();
-  gate_.record_open_formats(config_.uplink.formats);
-  if (table_source_ == TableSource::kEarlierBoot) {
+  start_barrier_.record_open_formats(config_.uplink.formats);
+  if (start_sequence_->get_table_source() == TableSource::kEarlierBoot) {
     provisional_tables_.mark_provisional(start_check_->get_check().get_witness_check());
   }
   const bool is_short_restart = kept_sockets_.has_uplinks();
@@ -403,7 +395,7 @@ void Daemon::become_live_if_allowed() {
   start_check_.reset();
   adopted_ports_.set_uplink(host_.data_plane->get_workers().front()->get_uplink());
   const schema::TableUpdate snapshot = state.get_tables().make_snapshot();
-  if (table_source_ == TableSource::kController) {
+  if (has_controller_tables()) {
     host_.data_plane->get_ports().remove_abandoned_devices(state.get_tables());
   }
   host_.data_plane->get_ports().follow_assignment(assignment);
@@ -424,7 +416,7 @@ void Daemon::become_live_if_allowed() {
   adopted_ports_.update_ports();
   update_kept_sockets();
   // Restored tables may be in only one of the two files, and a crash must not look like a reboot.
-  if (table_source_ != TableSource::kController) {
+  if (!has_controller_tables()) {
     host_.state.mark_unsaved();
     start_save();
   }
@@ -465,7 +457,7 @@ void Daemon::start_witness_watch(Worker& worker) {
 
 // During a handover the objection is left to the new process, or to its repetition.
 void Daemon::on_witness_objection(const protocol::WitnessCheck::RevisionConflict& objection) {
-  if (table_source_ == TableSource::kController || handover_.is_active()) {
+  if (has_controller_tables() || handover_.is_active()) {
     return;
   }
   if (objection.is_urgent) {
@@ -484,7 +476,7 @@ void Daemon::on_witness_objection(const protocol::WitnessCheck::RevisionConflict
 }
 
 void Daemon::abandon_outdated_tables() {
-  if (table_source_ == TableSource::kController) {
+  if (has_controller_tables()) {
     return;
   }
   // If the handover fails, a host that has suspended forwarding hears no further objection.
@@ -502,7 +494,7 @@ void Daemon::on_stream_joined(const std::string& endpoint) {
   spdlog::info("joined controller {}", endpoint);
   controller_endpoint_ = endpoint;
   endpoint_errors_.clear();
-  is_absent_from_inventory_ = false;
+  start_sequence_->on_stream_joined();
   build_refusal_.clear();
   sent_status_.reset();
   sent_telemetry_hash_.reset();
@@ -521,10 +513,8 @@ void Daemon::on_stream_closed(const std::string& endpoint, const grpc::Status& s
   if (std::exchange(endpoint_errors_[endpoint], error) != error) {
     spdlog::warn("controller {}: {}", endpoint, error);
   }
-  // DATA_LOSS says that the inventory which lacks this host is that of a backup.
-  is_absent_from_inventory_ =
-      status.error_code() == grpc::StatusCode::NOT_FOUND ||
-      (is_absent_from_inventory_ && status.error_code() != grpc::StatusCode::DATA_LOSS);
+  start_sequence_->on_stream_closed(classify_stream_error(status),
+                                    endpoint_errors_.size() == config_.controller.endpoints.size());
   if (host_.data_plane) {
     host_.data_plane->run_on_workers([](Worker& worker) { set_has_controller(worker, false); });
   }
@@ -575,7 +565,7 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
     }
   }
   if (message.has_tables()) {
-    table_source_ = TableSource::kController;
+    start_sequence_->on_controller_tables();
     start_error_.clear();
     if (start_check_) {
       start_check_->apply_tables(host_.state.get_tables().make_snapshot());
@@ -587,7 +577,7 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
   }
   if (host_.data_plane) {
     if (changes.assignment != nullptr) {
-      gate_.record_open_formats(config_.uplink.formats);
+      start_barrier_.record_open_formats(config_.uplink.formats);
     }
     host_.data_plane->get_ports().follow_assignment(host_.state.get_assignment().value());
     host_.data_plane->apply_changes(changes, host_.state.get_tables());
@@ -615,7 +605,8 @@ void Daemon::handle_controller_message(const schema::ControllerMessage& message)
 
 void Daemon::start_save() {
   // The next process of this boot would trust the copy.
-  if (handover_.is_active() || (!host_.data_plane && table_source_ == TableSource::kEarlierBoot)) {
+  if (handover_.is_active() ||
+      (!host_.data_plane && start_sequence_->get_table_source() == TableSource::kEarlierBoot)) {
     return;
   }
   if (std::optional<SavedState> state = host_.state.start_save(state_file_.can_append())) {
@@ -670,7 +661,7 @@ void Daemon::refresh_engine_report() {
     const EngineReport report = host_.data_plane->get_engine_report();
     host_.state.on_engine_report(report);
     if (!handover_.is_active()) {
-      gate_.record_open_formats(report.open_formats);
+      start_barrier_.record_open_formats(report.open_formats);
     }
     if (host_.state.is_waiting_for_engine()) {
       report_interval_ = std::clamp(2 * report_interval_, kMinReportInterval, kMaxReportInterval);

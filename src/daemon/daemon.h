@@ -14,6 +14,7 @@
 #include "daemon/membership/controller_client.h"
 #include "daemon/membership/provisional_tables.h"
 #include "daemon/membership/start_check_runner.h"
+#include "daemon/membership/start_sequence.h"
 #include "daemon/membership/state_file.h"
 #include "daemon/metrics_server.h"
 #include "daemon/port_capture.h"
@@ -42,13 +43,15 @@ class Daemon {
   StatusSources get_status_sources() const;
   CounterMap collect_counters() const;
 
-  /// True if the host has tables and an assignment under which this build may run.
-  bool has_usable_state() const;
-  bool may_trust_tables() const;
+  bool has_controller_tables() const;
+  void begin_start_sequence();
+  void on_start_timeout();
+  void restart_start_timer();
   /// Opens the uplinks for a start check, if the host needs one.
   void begin_start_check();
   void on_start_check_polled();
   void become_live_if_allowed();
+  void become_live();
   void update_kept_sockets();
   void on_live();
   void start_witness_watch(Worker& worker);
@@ -106,7 +109,7 @@ class Daemon {
   StateFile state_file_{config_};
   // Nothing below may fail for a reason that could have been found before a handover commits.
   HostResources host_;
-  StartBarrier gate_{*host_.record};
+  StartBarrier start_barrier_{*host_.record};
   HandoverSource handover_;
   AdoptedPorts adopted_ports_;
   OwnerChangeServer owner_changes_{config_, loop_, host_};
@@ -114,10 +117,8 @@ class Daemon {
   AdminServer admin_server_;
   DropLog drop_log_{host_};
   CommandRunner commands_;
-  datapath::TableSource table_source_ = datapath::TableSource::kThisBoot;
-  /// The tables are from an earlier boot, and have a peer that cannot object to them. They may be
-  /// from a backup, and so may the witnesses'.
-  bool needs_controller_tables_ = false;
+  /// Never null after the constructor.
+  std::unique_ptr<StartSequence> start_sequence_;
   ProvisionalTables provisional_tables_{*host_.record, config_.uplink.address};
   /// From the latest objection to provisional tables.
   uint64_t required_revision_ = 0;
@@ -130,7 +131,6 @@ class Daemon {
   std::string controller_endpoint_;
   /// The last failure of each endpoint since the host last joined.
   std::map<std::string, std::string> endpoint_errors_;
-  bool is_absent_from_inventory_ = false;
   /// Why a controller has refused the build of this live host since it last joined.
   std::string build_refusal_;
   /// Messages wait here during a handover.
@@ -139,10 +139,7 @@ class Daemon {
   std::optional<size_t> sent_telemetry_hash_;
   protocol::Duration report_interval_{};
 
-  EventLoop::Timer fence_timer_;
-  /// Ends the wait for silent lease holders.
-  EventLoop::Timer gate_timer_;
-  EventLoop::Timer rejoin_timer_;
+  EventLoop::Timer start_timer_;
   /// The controllers' time to replace tables that a witness has found outdated.
   EventLoop::Timer objection_timer_;
   /// Pending for the first kSlowSaveDuration of a save.

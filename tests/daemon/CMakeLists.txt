@@ -1,7 +1,7 @@
 overlay_add_test(daemon_test
   SOURCES admin_channel_test.cc event_stream_test.cc host_state_test.cc poll_budget_test.cc port_scheduler_test.cc
     reachability_check_test.cc
-    record_file_test.cc start_barrier_test.cc state_file_test.cc
+    record_file_test.cc start_barrier_test.cc start_sequence_test.cc state_file_test.cc
   LIBRARIES overlay_daemon)
 
 foreach(topic command_line controller_stream port_tools devices dscp full_runtime_directory handover

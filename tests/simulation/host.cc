@@ -10,6 +10,9 @@
 namespace overlay::simulation {
 namespace {
 
+using daemon::StartSequence;
+using protocol::TableSource;
+
 constexpr Duration kStatusPollInterval = 50ms;
 
 }  // namespace
@@ -44,38 +47,45 @@ void Host::start_process(wire::FormatSet build_formats) {
   state_.emplace(get_host_address(index_),
                  daemon::select_newest_state(get_disk() ? std::optional(*get_disk()) : std::nullopt,
                                              state_copy_));
-  const bool was_unmanaged = state_->get_tables().is_unmanaged(get_host_address(index_));
   // The tables of an unmanaged host name no witness, so only a controller can outdate them.
-  lacks_current_witness_ = was_unmanaged && get_table_revision() < reverted_revision_;
-  table_source_ = state_copy_ || (was_unmanaged && !lacks_current_witness_)
-                      ? datapath::TableSource::kThisBoot
-                      : datapath::TableSource::kEarlierBoot;
+  lacks_current_witness_ = state_->get_tables().is_unmanaged(get_host_address(index_)) &&
+                           get_table_revision() < reverted_revision_;
+  const bool is_disk_trusted = state_copy_ || !is_enabled(protocol::Safeguard::kWitnessCheck);
+  const StartSequence::Options options = {
+      .build_formats = build_formats,
+      .table_source = lacks_current_witness_ && !is_disk_trusted
+                          ? TableSource::kEarlierBoot
+                          : daemon::find_table_source(*state_, is_disk_trusted),
+      .lease_delay = protocol::get_start_delay(build_formats, recorded_open_formats_)};
   runtime_record_->start_recording(clock_.now());
-  has_passed_gate_ = has_rejoined_since_start_ = false;
-  const Duration delay = protocol::get_start_delay(build_formats, recorded_open_formats_);
-  const Instant start_time = std::max(clock_.to_instant(clock_.now() + delay), booted_at_);
-  run_in_process(start_time - world_.scheduler.now(), [this] {
-    has_passed_gate_ = true;
-    start_if_ready();
-  });
+  has_rejoined_since_start_ = false;
+  start_sequence_ = std::make_unique<StartSequence>(*state_, options, clock_.now());
+  if (!world_.awaits_controller) {
+    start_sequence_->on_stream_closed(StartSequence::StreamError::kOther, /*have_all_failed=*/true);
+  }
+  schedule_start_timeout();
   run_in_process(std::max(booted_at_ - world_.scheduler.now(), Duration{}),
                  [this] { start_if_ready(); });
 }
 
-bool Host::run_start_check() {
-  const wire::FormatSet leaving_formats =
-      !has_passed_gate_ && protocol::get_start_delay(build_formats_, recorded_open_formats_) > 0s
-          ? wire::kAllFormats & ~build_formats_
-          : 0;
-  const bool needs_witnesses = table_source_ == datapath::TableSource::kEarlierBoot &&
-                               is_enabled(protocol::Safeguard::kWitnessCheck);
-  if (leaving_formats == 0 && !needs_witnesses) {
-    return true;
+void Host::schedule_start_timeout() {
+  const protocol::Time deadline = start_sequence_->get_deadline();
+  if (deadline == protocol::kNever) {
+    return;
   }
+  run_in_process(clock_.to_instant(deadline) - world_.scheduler.now(), [this, deadline] {
+    start_sequence_->on_timeout(deadline);
+    schedule_start_timeout();
+    start_if_ready();
+  });
+}
+
+StartSequence::CheckResult Host::run_start_check(const StartSequence::CheckPlan& plan) {
   if (!start_check_) {
     start_check_ = std::make_shared<StartCheckDriver>(
-        world_, *this, datapath::StartCheck::Options{table_source_, leaving_formats}, sockets_,
-        state_->get_tables().make_snapshot());
+        world_, *this,
+        datapath::StartCheck::Options{start_sequence_->get_table_source(), plan.leaving_formats},
+        sockets_, state_->get_tables().make_snapshot());
     start_check_->wake();
   }
   // The protocol assumes that a host on a restored disk reaches a controller or a witness with
@@ -86,12 +96,8 @@ bool Host::run_start_check() {
                                      other->get_table_revision() <= get_table_revision();
                             });
   const datapath::StartCheck& check = start_check_->get_check();
-  const bool has_passed =
-      (leaving_formats == 0 || check.has_left_formats()) &&
-      (!needs_witnesses || (check.are_tables_confirmed() && !lacks_current_witness_));
-  world_.scheduler.statistics["starts after a release"] += has_passed && leaving_formats != 0;
-  world_.scheduler.statistics["starts after a witness check"] += has_passed && needs_witnesses;
-  return has_passed;
+  return {.has_left_formats = check.has_left_formats(),
+          .are_tables_confirmed = check.are_tables_confirmed() && !lacks_current_witness_};
 }
 
 bool Host::receive_starting_packet(Packet& packet) {
@@ -104,16 +110,21 @@ bool Host::receive_starting_packet(Packet& packet) {
 }
 
 void Host::start_if_ready() {
-  const std::optional<schema::Assignment>& assignment = state_->get_assignment();
-  if (!workers_.empty() || world_.scheduler.now() < booted_at_ ||
-      !state_->get_tables().is_loaded() || !assignment ||
-      daemon::find_build_conflict(build_formats_, *assignment) || !run_start_check()) {
+  if (world_.scheduler.now() < booted_at_ || !start_sequence_->may_open_uplinks()) {
     return;
   }
+  const auto plan = start_sequence_->plan_check(/*has_kept_sockets=*/false);
+  if (start_sequence_->get_phase(plan ? run_start_check(*plan) : StartSequence::CheckResult{}) !=
+      StartSequence::Phase::kReady) {
+    return;
+  }
+  start_sequence_->on_live();
+  world_.scheduler.statistics["starts after a release"] += plan && plan->leaving_formats != 0;
+  world_.scheduler.statistics["starts after a witness check"] += plan && plan->needs_witnesses;
+  const schema::Assignment& assignment = state_->get_assignment().value();
   if (std::exchange(start_check_, nullptr)) {
     close_sockets(wire::kAllFormats & ~build_formats_, true);
   }
-  table_source_ = datapath::TableSource::kThisBoot;
   world_.history.crash_times[index_].push_back(world_.scheduler.now());
   world_.scheduler.trace("h{} is live", index_);
   datapath::move_snapshots(*runtime_record_, sockets_.size(),
@@ -121,9 +132,9 @@ void Host::start_if_ready() {
   workers_ = create_workers(build_formats_);
   for (const auto& worker : workers_) {
     if (state_->has_rejoined()) {
-      worker->get_engine().set_assignment(*assignment);
+      worker->get_engine().set_assignment(assignment);
     } else {
-      worker->get_engine().restore_assignment(*assignment);
+      worker->get_engine().restore_assignment(assignment);
     }
     worker->get_engine().replay_crash_log();
     worker->wake();
@@ -157,6 +168,7 @@ void Host::kill_process() {
   ++process_id_;
   unmanaged_host_.reset();
   start_check_.reset();
+  start_sequence_.reset();
   if (classifier_) {
     classifier_->detach_workers();
   }
@@ -387,7 +399,7 @@ void Host::on_controller_message(const schema::ControllerMessage& message) {
     const daemon::HostState::Changes changes = state_->on_controller_message(message);
     has_rejoined_since_start_ = true;
     if (message.has_tables()) {
-      table_source_ = datapath::TableSource::kController;
+      start_sequence_->on_controller_tables();
     }
     if (message.has_tables() && start_check_) {
       start_check_->get_check().apply_tables(state_->get_tables().make_snapshot());

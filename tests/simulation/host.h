@@ -1,10 +1,11 @@
 // A machine, its disk and the overlayd process on it. The decisions are the product's (Engine,
-// HostState, StartCheck); this class only replaces the threads, files and streams around them.
+// HostState, StartSequence, StartCheck); this class only replaces the threads, files and streams
+// around them.
 #pragma once
 
 #include <memory>
 
-#include "daemon/membership/host_state.h"
+#include "daemon/membership/start_sequence.h"
 #include "tests/simulation/classifier.h"
 #include "tests/simulation/start_check_driver.h"
 #include "tests/simulation/unmanaged_host.h"
@@ -93,8 +94,9 @@ class Host {
 
  private:
   void resume_process();
-  /// Returns true once the host may be live.
-  bool run_start_check();
+  void schedule_start_timeout();
+  /// Starts the check unless it runs, and returns its result so far.
+  daemon::StartSequence::CheckResult run_start_check(const daemon::StartSequence::CheckPlan& plan);
   std::vector<std::shared_ptr<Worker>> create_workers(wire::FormatSet build_formats);
   void finish_handover(wire::FormatSet build_formats, const std::vector<std::string>& states);
   void close_sockets(wire::FormatSet formats, bool is_planned);
@@ -130,9 +132,8 @@ class Host {
   /// Empty until the host is live.
   std::vector<std::shared_ptr<Worker>> workers_;
   std::shared_ptr<StartCheckDriver> start_check_;
-  datapath::TableSource table_source_ = {};
+  std::unique_ptr<daemon::StartSequence> start_sequence_;
   bool lacks_current_witness_ = false;
-  bool has_passed_gate_ = false;
   bool has_rejoined_since_start_ = false;
   bool is_suspended_ = false;
   bool is_status_poll_scheduled_ = false;

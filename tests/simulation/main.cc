@@ -123,6 +123,8 @@ int run_program(int argument_count, char** argument_values) {
                "Configure the engines as on adopted hosts");
   app.add_flag("--fast-path", arguments.options.has_fast_path,
                "Give most hosts a classifier that sends and delivers frames");
+  app.add_flag("--await-controller", arguments.options.awaits_controller,
+               "Let a starting host wait for a controller, instead of failing to connect at once");
   app.add_option("--loss-repair", arguments.options.loss_repair_network_count,
                  "How many networks have loss_repair")
       ->check(CLI::Range(0, 2));

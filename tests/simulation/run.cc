@@ -141,6 +141,7 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
   World world(seed, options.is_tracing,
               options.loss_repair_network_count.value_or(checks_resend ? 2 : seed % 3));
   world.shares_kernel_port = options.shares_kernel_port;
+  world.awaits_controller = options.awaits_controller;
   world.checks_resend = checks_resend;
   world.requires_resend = options.requires_resend;
   for (const auto& host : world.hosts) {

@@ -21,6 +21,9 @@ struct RunOptions {
   bool shares_kernel_port = false;
   /// Most hosts that start managed have a classifier.
   bool has_fast_path = false;
+  /// A starting host waits for a controller until its timeout. Otherwise its first attempt to
+  /// connect fails at once.
+  bool awaits_controller = false;
   /// Between managed hosts, a drop by a partition, a filter or a dead path is itself no excuse.
   bool checks_resend = false;
   /// Nor is the receiver's reboot or a gap's timeout. It implies `checks_resend`.

@@ -32,6 +32,7 @@ struct World {
   bool has_traffic = true;
   /// See RunOptions.
   bool shares_kernel_port = false;
+  bool awaits_controller = false;
   bool checks_resend = false;
   bool requires_resend = false;
   /// When the last faults started a long, busy flow.

@@ -38,7 +38,7 @@ void ask_lease_holders(const Config& config, const wire::CodecTable& codecs,
   EventLoop::Timer timer(loop, [] {});
   timer.start(deadline - get_monotonic_time());
   const StartCheckRunner runner(config.uplink, engine_config, state->tables,
-                                {datapath::TableSource::kThisBoot,
+                                {protocol::TableSource::kThisBoot,
                                  static_cast<wire::FormatSet>(wire::kAllFormats & ~kept_formats)},
                                 loop, [] {});
   while (timer.is_pending() && !runner.get_check().has_left_formats()) {

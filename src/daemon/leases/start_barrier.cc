@@ -50,12 +50,6 @@ protocol::Duration StartBarrier::compute_fence_delay() const {
   return std::max(protocol::decode_time(value) - get_monotonic_time(), protocol::Duration{});
 }
 
-wire::FormatSet StartBarrier::get_leaving_formats(wire::FormatSet build_formats) const {
-  return compute_lease_delay(build_formats) > protocol::Duration{}
-             ? wire::kAllFormats & ~build_formats
-             : 0;
-}
-
 protocol::Duration StartBarrier::compute_lease_delay(wire::FormatSet build_formats) const {
   if (const auto formats = protocol::decode_number(record_.find_entry(kOpenFormatsKey))) {
     return protocol::get_start_delay(build_formats, *formats);

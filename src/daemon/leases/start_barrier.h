@@ -23,8 +23,6 @@ class StartBarrier {
 
   /// The longest that a build with `build_formats` must wait, if no lease holder answers.
   protocol::Duration compute_lease_delay(wire::FormatSet build_formats) const;
-  /// The formats that it waits for.
-  wire::FormatSet get_leaving_formats(wire::FormatSet build_formats) const;
   /// How long any build must wait for the fences of a process of release 0.2.0.
   protocol::Duration compute_fence_delay() const;
   /// Call before opening a format, and after closing one.

@@ -3,6 +3,7 @@
 
 #include "daemon/data_plane.h"
 #include "daemon/event_loop.h"
+#include "daemon/membership/start_sequence.h"
 #include "datapath/membership/start_check.h"
 
 namespace overlay::daemon {
@@ -18,8 +19,10 @@ class StartCheckRunner final : private datapath::Clock {
 
   const datapath::StartCheck& get_check() const { return check_.value(); }
   const io::Uplink& get_first_uplink() const { return *uplinks_.front(); }
-  /// False also if the check asks no lease holders.
-  bool has_passed_gate() const { return leaving_formats_ != 0 && get_check().has_left_formats(); }
+  StartSequence::CheckResult get_result() const {
+    return {.has_left_formats = leaving_formats_ != 0 && get_check().has_left_formats(),
+            .are_tables_confirmed = get_check().are_tables_confirmed()};
+  }
   void set_control_keys(const std::vector<wire::ControlKey>& keys) {
     check_.value().set_control_keys(keys);
   }

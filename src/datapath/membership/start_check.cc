@@ -7,6 +7,8 @@
 namespace overlay::datapath {
 namespace {
 
+using protocol::TableSource;
+
 /// How long the other witnesses may object to tables that could be a backup.
 constexpr protocol::Duration kConfirmationDelay = std::chrono::milliseconds(300);
 

@@ -7,23 +7,15 @@
 #pragma once
 
 #include "datapath/engine.h"
+#include "protocol/membership/table_source.h"
 #include "protocol/membership/witness.h"
 
 namespace overlay::datapath {
 
-/// Where the tables of a starting host come from.
-enum class TableSource : uint8_t {
-  kController,
-  /// A process of this boot saved them. At most the changes since its end are missing.
-  kThisBoot,
-  /// The disk may have been restored from a backup.
-  kEarlierBoot,
-};
-
 class StartCheck final : private EngineObserver {
  public:
   struct Options {
-    TableSource table_source;
+    protocol::TableSource table_source;
     /// The uplinks must receive these too.
     wire::FormatSet leaving_formats;
   };
