@@ -16,6 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using store::StoreUnavailable;
+using RestorePhase = RestoreSequence::Phase;
 
 /// The resolution of the timers for moves, quarantines, bake time and health.
 constexpr auto kTickInterval = 100ms;
@@ -27,8 +28,6 @@ constexpr auto kPollInterval = 500ms;
 constexpr auto kStoreLossTimeout = 3s;
 /// A replica that has not read for this long, as in a pause, may have missed a restore.
 constexpr auto kMaxReadInterval = 2 * kPollInterval;
-/// A host's longest backoff, and a second for its handshake.
-constexpr auto kRejoinTimeout = 3s;
 constexpr auto kHeartbeatInterval = 1s;
 /// An error must reach the client before the client's deadline.
 constexpr auto kAnswerMargin = 500ms;
@@ -129,7 +128,7 @@ void Replica::require_supported_replicas() {
 
 void Replica::process_inbox(Inbox& inbox) {
   port_driver_.add_reports(std::move(inbox.port_reports));
-  if (rejoin_deadline_.load() == Clock::time_point()) {
+  if (restore_.get_phase() == RestorePhase::kLoading) {
     require_supported_replicas();
   }
   // A batch of VM edits that commits has proven the state current, which saves it the read.
@@ -144,16 +143,19 @@ void Replica::process_inbox(Inbox& inbox) {
   if (state_.rollout.generation != wire::kGeneration) {
     commit_decision(begin_next_cutover);
   }
-  if (lost_state_) {
-    commit_decision([&](Decision& decision) { lost_state_->decide_restore(decision); });
-    lost_state_.reset();
+  if (restore_.get_phase() == RestorePhase::kRestoreFound) {
+    commit_decision([&](Decision& decision) { restore_.decide_restore(decision); });
+    restore_.on_restore_recorded();
   }
   // Hosts first: their Hello may reveal a restore, which operator commands must not overlook.
   has_new_confirmation_ |= sessions_.collect_reports(state_, inbox.reporting_hosts);
   admit_candidates(inbox.candidates);
   inbox.candidates.clear();
   sessions_.add_table_queries(state_, inbox.table_queries);
-  update_rejoin_wait();
+  may_advance_rollout_ |= restore_.update_waits(
+      state_, directory_,
+      [&](const std::string& name) { return sessions_.find_stream(name) != nullptr; },
+      Clock::now());
   for (std::promise<void>& read : std::exchange(inbox.reads, {})) {
     read.set_value();
   }
@@ -179,7 +181,7 @@ void Replica::process_inbox(Inbox& inbox) {
       if (has_rollout_event) {
         sessions_.decide_reports(decision);
         // A backup's rollout may have ended since, so its gates must not undo it.
-        if (stage_limits_ && stage_limits_->get_fleet_stage() < state_.plan.options().target()) {
+        if (!restore_.may_run_waves(state_)) {
           wave_driver_.reset_timer();
         } else {
           wave_driver_.decide(decision, health_, directory_, Clock::now());
@@ -245,10 +247,9 @@ void Replica::admit_candidates(const HostSessions::Streams& candidates) {
   std::vector<grpc::Status> statuses;
   commit_decision([&](Decision& decision) { statuses = decide_joins(candidates, decision); });
   for (size_t index = 0; index < candidates.size(); ++index) {
-    // Any host may yet reveal a restore. An agent with tables has been compared with the store.
     if (const schema::Hello& hello = candidates[index]->get_hello();
-        is_agent(hello) && hello.table_revision() == 0 && !was_store_empty_ &&
-        Clock::now() < rejoin_deadline_.load()) {
+        is_agent(hello) && hello.table_revision() == 0 &&
+        !restore_.may_admit_agent_without_tables(Clock::now())) {
       statuses[index] = {grpc::UNAVAILABLE, "the controller waits for the hosts to rejoin"};
     }
     if (statuses[index].ok()) {
@@ -264,28 +265,14 @@ void Replica::admit_candidates(const HostSessions::Streams& candidates) {
 
 void Replica::follow_ports(bool is_tick) {
   // A host that has yet to rejoin may reveal that the inventory is that of a backup.
-  if (!is_waiting_for_rejoins_ && port_driver_.has_work(state_, is_tick)) {
+  if (restore_.get_phase() > RestorePhase::kAwaitingRejoins &&
+      port_driver_.has_work(state_, is_tick)) {
     commit_decision([&](Decision& decision) {
       port_driver_.decide(decision, *directory_.get_presence(), Clock::now());
     });
     sessions_.send_updates(state_);
   }
   port_driver_.send_answers(state_, *directory_.get_presence());
-}
-
-void Replica::update_rejoin_wait() {
-  rejoin_wait_.update_wait(state_, directory_);
-  if (stage_limits_ && !rejoin_wait_.is_waiting()) {
-    stage_limits_.reset();
-    may_advance_rollout_ = true;
-  }
-  if (is_waiting_for_rejoins_ && (Clock::now() >= rejoin_deadline_.load() ||
-                                  std::ranges::all_of(state_.processes, [&](const auto& entry) {
-                                    return sessions_.find_stream(entry.first) != nullptr;
-                                  }))) {
-    is_waiting_for_rejoins_ = false;
-    may_advance_rollout_ = true;
-  }
 }
 
 void Replica::fail_inbox(Inbox& inbox, const std::string& cause) {
@@ -301,12 +288,13 @@ void Replica::fail_inbox(Inbox& inbox, const std::string& cause) {
 }
 
 void Replica::on_store_failure(const std::string& cause) {
-  const bool is_starting = rejoin_deadline_.load() == Clock::time_point();
+  const bool is_starting = restore_.get_phase() == RestorePhase::kLoading;
   const bool is_new_cause = std::exchange(store_failure_cause_, cause) != cause;
   if (is_store_available_.exchange(false) || (is_starting && is_new_cause)) {
     spdlog::warn("the store is unavailable: {}", cause);
   }
-  may_advance_rollout_ = needs_new_history_ = true;
+  may_advance_rollout_ = true;
+  restore_.on_store_failure();
   health_.reset_absences();
   wave_driver_.reset_timer();
   if (Clock::now() - read_time_ >= kStoreLossTimeout) {
@@ -316,9 +304,8 @@ void Replica::on_store_failure(const std::string& cause) {
 }
 
 bool Replica::read_log() {
-  const bool is_first_load = rejoin_deadline_.load() == Clock::time_point();
   const store::LogUpdate update = log_.read_after(state_.position);
-  needs_new_history_ |= update.is_reset || Clock::now() - read_time_ > kMaxReadInterval;
+  const bool follows_pause = Clock::now() - read_time_ > kMaxReadInterval;
   const ReplacedState previous_state(state_);
   read_time_ = Clock::now();
   etcd_revision_ = update.etcd_revision;
@@ -339,30 +326,17 @@ bool Replica::read_log() {
       apply_change(change, update.position);
     }
   }
-  if (is_first_load) {
-    lost_state_ = saved_position_.find_lost_position(state_);
-  }
-  const uint64_t outage_count = client_.get_outage_count();
-  // A reload repeats the requests from before a wait, which must not end it.
-  const bool starts_wait = std::exchange(outage_count_, outage_count) != outage_count ||
-                           is_first_load || (update.is_reset && stage_limits_);
-  if (starts_wait) {
-    rejoin_wait_.start_wait(state_, is_first_load);
-    stage_limits_.emplace();
-  }
-  if (starts_wait || update.is_reset) {
-    was_store_empty_ = state_.inventory.get_revision() == 0;
-    rejoin_deadline_ = Clock::now() + kRejoinTimeout;
-    is_waiting_for_rejoins_ = true;
-  }
   if (state_.rollout.generation > wire::kGeneration) {
     throw store::IncompatibleStore("a newer controller has begun the next cutover");
   }
-  const bool is_restored = update.is_reset && previous_state.is_lost(state_);
-  if (is_restored && !lost_state_) {
-    lost_state_ = previous_state;
+  if (restore_.get_phase() == RestorePhase::kLoading) {
+    if (const auto position = saved_position_.find_lost_position(state_)) {
+      restore_.on_lost_position(*position);
+    }
   }
-  return is_restored;
+  return restore_.on_read(
+      state_, {previous_state, update.is_reset, follows_pause, client_.get_outage_count()},
+      Clock::now());
 }
 
 void Replica::reread_log() {
@@ -380,13 +354,7 @@ void Replica::apply_change(const schema::StateChange& change, store::LogPosition
     may_advance_rollout_ = is_path_gate_stale_ = true;
     is_commit_pending_.reset();
   }
-  if (std::ranges::any_of(change.requests(), &schema::RequestRecord::confirms_store)) {
-    rejoin_wait_.end_wait("an operator has confirmed it");
-  }
-  if (stage_limits_ && is_rollout_command(change)) {
-    stage_limits_->add_requests(change);
-    may_advance_rollout_ = true;
-  }
+  may_advance_rollout_ |= restore_.on_change(change);
   state_.position = position;
   log_size_since_checkpoint_ += std::max(change.ByteSizeLong(), kMinEntrySize);
 }
@@ -401,20 +369,12 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
   for (size_t attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const Clock::time_point start_time = Clock::now();
     Decision decision(state_);
-    decision.may_advance = !is_waiting_for_rejoins_;
-    decision.stage_limits = stage_limits_ ? &*stage_limits_ : nullptr;
-    decision.rejoin_wait = &rejoin_wait_;
+    restore_.limit_decision(decision);
     decide(decision);
     if (!decision.finish()) {
       return;
     }
-    const bool begins_history =
-        needs_new_history_ && (decision.change.inventory().revision() != 0 ||
-                               decision.rollout->epoch != state_.rollout.epoch);
-    if (begins_history) {
-      *decision.change.add_histories() =
-          HistoryList::make_record(state_.inventory.get_revision(), state_.rollout.epoch);
-    }
+    const bool begins_history = restore_.add_history(decision);
     if (!has_priority) {
       wait_for_priority_holder();
     }
@@ -423,7 +383,9 @@ void Replica::commit_decision(const std::function<void(Decision&)>& decide) {
         spdlog::info("{} by {}: {}", event.action(), event.actor(), event.detail());
       }
       ++commit_count_;
-      needs_new_history_ &= !begins_history;
+      if (begins_history) {
+        restore_.on_history_committed();
+      }
       const absl::WriterMutexLock lock(&state_mutex_);
       return apply_change(decision.change, *position);
     }
@@ -463,8 +425,7 @@ bool Replica::run_periodic_work(Clock::time_point now) {
   publish_heartbeat(now);
   sessions_.close_silent_streams(state_);
   // The rollout of an unconfirmed store may be that of a backup.
-  if (state_.lost_revision == 0 &&
-      (!stage_limits_ || stage_limits_->get_fleet_stage() >= state_.plan.options().target())) {
+  if (state_.lost_revision == 0 && restore_.may_run_waves(state_)) {
     take_over_sender_.send_commands(state_, sessions_, now);
   }
   sessions_.publish_telemetry(ephemeral_store_);
@@ -483,7 +444,7 @@ void Replica::publish_heartbeat(Clock::time_point now) {
   heartbeat.set_count(++heartbeat_count_);
   heartbeat.set_available_memory(read_available_memory());
   heartbeat.set_boot_id(read_boot_id());
-  heartbeat.set_is_store_unconfirmed(rejoin_wait_.is_waiting());
+  heartbeat.set_is_store_unconfirmed(restore_.is_awaiting_hosts());
   ephemeral_store_.set_values({{kHeartbeatKey, heartbeat.SerializeAsString()}},
                               store::EphemeralStore::kUrgent);
 }

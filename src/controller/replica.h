@@ -13,7 +13,7 @@
 #include "controller/discovery/port_driver.h"
 #include "controller/edit_batch.h"
 #include "controller/inventory_driver.h"
-#include "controller/restore/rejoin_wait.h"
+#include "controller/restore/restore_sequence.h"
 #include "controller/restore/saved_position.h"
 #include "controller/rollout/waves.h"
 #include "controller/transport/path_gate.h"
@@ -48,13 +48,10 @@ class Replica : public HostStreamListener {
     return read(state_);
   }
 
-  /// A running host that meets no silent replica has tried to join by this time. It
-  /// follows the replica's start, its last outage of etcd, or its last load of the whole store.
-  Clock::time_point get_rejoin_deadline() const { return rejoin_deadline_; }
-  /// See RejoinWait.
-  std::vector<std::string> get_awaited_hosts() const { return rejoin_wait_.get_awaited_hosts(); }
-  /// True if the store had no inventory at that load.
-  bool was_store_empty() const { return was_store_empty_; }
+  // See RestoreSequence.
+  Clock::time_point get_rejoin_deadline() const { return restore_.get_rejoin_deadline(); }
+  std::vector<std::string> get_awaited_hosts() const { return restore_.get_awaited_hosts(); }
+  bool was_store_empty() const { return restore_.was_store_empty(); }
 
   /// What the hosts report about their paths now.
   PathEvidence read_path_telemetry() const;
@@ -108,7 +105,6 @@ class Replica : public HostStreamListener {
   void wait_for_priority_holder() const;
   void admit_candidates(const HostSessions::Streams& candidates);
   void follow_ports(bool is_tick);
-  void update_rejoin_wait();
   /// For the thread of a request. Throws StoreUnavailable at `deadline`.
   void wait_for_confirmed_replicas(Clock::time_point deadline);
   /// Returns whether a tick was due.
@@ -120,7 +116,7 @@ class Replica : public HostStreamListener {
   const ReplicaOptions options_;
   store::ChangeLog log_;
   SavedPosition saved_position_;
-  RejoinWait rejoin_wait_;
+  RestoreSequence restore_;
 
   std::mutex inbox_mutex_;
   std::condition_variable_any is_inbox_signalled_;
@@ -134,27 +130,16 @@ class Replica : public HostStreamListener {
   std::atomic<bool> is_store_available_ = false;
   std::atomic<uint64_t> commit_count_ = 0;
   std::atomic<uint64_t> conflict_count_ = 0;
-  std::atomic<Clock::time_point> rejoin_deadline_ = Clock::time_point();
-  std::atomic<bool> was_store_empty_ = false;
 
   // Used by the decision thread only.
   /// The rollout has changed since a tick last found that it can take no further step.
   bool may_advance_rollout_ = true;
-  /// A host that has not rejoined may yet reveal that the rollout is that of a backup.
-  bool is_waiting_for_rejoins_ = false;
-  /// Set while `rejoin_wait_` awaits a host, which may know of lower targets than the store's.
-  std::optional<RequestedStages> stage_limits_;
   /// The rollout has changed since the path gate last saw it.
   bool is_path_gate_stale_ = true;
   /// Of the committed rollout. Empty after a change, until it is needed.
   std::optional<bool> is_commit_pending_;
   bool has_new_confirmation_ = false;
-  /// Set from the reload that found a restore until the store has recorded it.
-  std::optional<ReplacedState> lost_state_;
-  /// The store may have been replaced since this replica last issued a revision or an epoch.
-  bool needs_new_history_ = true;
   std::string store_failure_cause_;
-  uint64_t outage_count_ = 0;
   int64_t etcd_revision_ = 0;
   int64_t compactable_revision_ = 0;
   size_t log_size_since_checkpoint_ = 0;

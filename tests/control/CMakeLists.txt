@@ -1,9 +1,8 @@
 overlay_add_test(control_test
   SOURCES inventory_edit_test.cc inventory_file_test.cc rollout_test.cc table_encoder_test.cc
-    relay_edit_test.cc rule_edit_test.cc update_queue_test.cc ${PROJECT_SOURCE_DIR}/src/controller/membership/update_queue.cc
-    peer_sampler_test.cc ${PROJECT_SOURCE_DIR}/src/controller/rollout/peer_sampler.cc
-    ${PROJECT_SOURCE_DIR}/src/daemon/membership/table_set.cc
-  LIBRARIES overlay_host_api overlay_inventory overlay_protocol)
+    relay_edit_test.cc rule_edit_test.cc update_queue_test.cc peer_sampler_test.cc
+    restore_sequence_test.cc
+  LIBRARIES overlay_controller overlay_host_state)
 
 add_executable(mock_fleet mock_fleet.cc)
 target_link_libraries(mock_fleet PRIVATE overlay_credentials overlay_host_api overlay_inventory)
