@@ -23,11 +23,11 @@ struct VethEnd {
   LinkAddress peer;
 };
 
-int parse_end(nl_msg* message, void* result) {
+VethEnd parse_end(nlmsghdr* message) {
   const auto find_attribute = [&](int type) {
-    return nlmsg_find_attr(nlmsg_hdr(message), sizeof(ifinfomsg), type);
+    return nlmsg_find_attr(message, sizeof(ifinfomsg), type);
   };
-  VethEnd& end = *static_cast<VethEnd*>(result);
+  VethEnd end;
   if (const nlattr* mac = find_attribute(IFLA_ADDRESS);
       mac != nullptr && nla_len(mac) == ETH_ALEN) {
     end.mac = wire::load_mac(static_cast<const uint8_t*>(nla_data(mac)));
@@ -37,21 +37,20 @@ int parse_end(nl_msg* message, void* result) {
   if (ifindex != nullptr && namespace_id != nullptr) {
     end.peer = {nla_get_s32(ifindex), nla_get_s32(namespace_id)};
   }
-  return NL_OK;
+  return end;
 }
 
 /// The result is empty if the device has gone.
 VethEnd read_end(const LinkAddress& address) {
   const io::NetlinkSocket socket = io::open_netlink_socket(NETLINK_ROUTE);
-  VethEnd end;
-  nl_socket_modify_cb(socket.get(), NL_CB_VALID, NL_CB_CUSTOM, parse_end, &end);
-  ifinfomsg info{.ifi_index = address.ifindex};
-  nl_msg* message = nlmsg_alloc_simple(RTM_GETLINK, 0);
-  nlmsg_append(message, &info, sizeof info, NLMSG_ALIGNTO);
+  const io::NetlinkMessage request =
+      io::make_netlink_request(RTM_GETLINK, 0, ifinfomsg{.ifi_index = address.ifindex});
   if (address.namespace_id) {
-    nla_put_s32(message, IFLA_TARGET_NETNSID, *address.namespace_id);
+    nla_put_s32(request.get(), IFLA_TARGET_NETNSID, *address.namespace_id);
   }
-  return nl_send_sync(socket.get(), message) < 0 ? VethEnd() : end;
+  VethEnd end;
+  io::run_query(socket.get(), request, [&](nlmsghdr* reply) { end = parse_end(reply); });
+  return end;
 }
 
 }  // namespace

@@ -84,7 +84,6 @@ std::vector<Arrival> list_arrivals(nl_sock* socket, const std::string& table_nam
   const Message request = make_command(NFT_MSG_GETSETELEM, NLM_F_DUMP, NFPROTO_IPV4);
   ::nla_put_string(request.get(), NFTA_SET_ELEM_LIST_TABLE, table_name.c_str());
   ::nla_put_string(request.get(), NFTA_SET_ELEM_LIST_SET, kSetName);
-  io::check_netlink_result(::nl_send_auto(socket, request.get()), kOperation);
   std::vector<Arrival> arrivals;
   const auto read_elements = [&](nlmsghdr* header) {
     const nlattr* list = ::nlmsg_find_attr(header, sizeof(nfgenmsg), NFTA_SET_ELEM_LIST_ELEMENTS);
@@ -96,10 +95,7 @@ std::vector<Arrival> list_arrivals(nl_sock* socket, const std::string& table_nam
                           .vni = wire::load_big_endian<uint32_t>(bytes + 8) >> 8});
     }
   };
-  // A concurrent transaction only marks the dump.
-  if (const int result = io::receive_messages(socket, read_elements); result != -NLE_DUMP_INTR) {
-    io::check_netlink_result(result, kOperation);
-  }
+  io::check_dump_result(io::run_query(socket, request, read_elements), kOperation);
   return arrivals;
 }
 

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
-#include <netlink/attr.h>
 #include <netlink/route/qdisc.h>
 
 #include <algorithm>
@@ -28,50 +27,21 @@ constexpr const char* kChainName = "egress";
 constexpr auto kDrainTimeout = 2s;
 constexpr auto kDrainPollInterval = 200us;
 
-void put_immediate(nl_msg* message, uint32_t value) {
-  put_expression(message, "immediate", [&] {
-    put_number(message, NFTA_IMMEDIATE_DREG, NFT_REG_1);
-    put_nested(message, NFTA_IMMEDIATE_DATA,
-               [&] { ::nla_put_u32(message, NFTA_DATA_VALUE, value); });
-  });
-}
-
 /// Forwards the packets that are sent to `link`, except by tc, to the device `target_ifindex`.
 /// Linux removes the rule when the returned socket is closed.
 io::NetlinkSocket divert_packets(const Link& link, uint32_t target_ifindex) {
-  std::vector<Message> commands;
-  // The first attribute of every command is the table's name.
-  const auto append_command = [&](int command) {
-    commands.push_back(make_command(command, NLM_F_CREATE, NFPROTO_NETDEV));
-    ::nla_put_string(commands.back().get(), NFTA_TABLE_NAME, kTableName);
-    return commands.back().get();
-  };
-  put_number(append_command(NFT_MSG_NEWTABLE), NFTA_TABLE_FLAGS, NFT_TABLE_F_OWNER);
-
-  nl_msg* chain = append_command(NFT_MSG_NEWCHAIN);
-  ::nla_put_string(chain, NFTA_CHAIN_NAME, kChainName);
-  put_nested(chain, NFTA_CHAIN_HOOK, [&] {
-    put_number(chain, NFTA_HOOK_HOOKNUM, NF_NETDEV_EGRESS);
-    // A packet that returns skips the hook, so the host's own chains run first.
-    put_number(chain, NFTA_HOOK_PRIORITY, INT_MAX);
-    ::nla_put_string(chain, NFTA_HOOK_DEV, link.name.c_str());
-  });
-
-  nl_msg* rule = append_command(NFT_MSG_NEWRULE);
-  ::nla_put_string(rule, NFTA_RULE_CHAIN, kChainName);
-  put_nested(rule, NFTA_RULE_EXPRESSIONS, [&] {
-    put_immediate(rule, kTransmitHoldMark);
-    put_expression(rule, "meta", [&] {
-      put_number(rule, NFTA_META_KEY, NFT_META_MARK);
-      put_number(rule, NFTA_META_SREG, NFT_REG_1);
-    });
-    put_immediate(rule, target_ifindex);
+  Batch batch(kTableName);
+  batch.add_table(NFPROTO_NETDEV, NFT_TABLE_F_OWNER);
+  // A packet that returns skips the hook, so the host's own chains run first.
+  batch.add_chain(NFPROTO_NETDEV, kChainName, Hook{NF_NETDEV_EGRESS, INT_MAX, link.name});
+  batch.add_rule(NFPROTO_NETDEV, kChainName, [&](nl_msg* rule) {
+    put_immediate(rule, view_bytes(uint32_t{kTransmitHoldMark}));
+    put_meta_store(rule, NFT_META_MARK);
+    put_immediate(rule, view_bytes(target_ifindex));
     put_expression(rule, "fwd", [&] { put_number(rule, NFTA_FWD_SREG_DEV, NFT_REG_1); });
   });
-
-  io::NetlinkSocket socket = io::open_netlink_socket(NETLINK_NETFILTER);
-  ::nl_socket_disable_seq_check(socket.get());
-  io::check_netlink_result(run_transaction(socket.get(), commands),
+  io::NetlinkSocket socket = open_rule_socket();
+  io::check_netlink_result(batch.run_commands(socket.get()),
                            "add an nftables egress rule (needs Linux 5.16)");
   return socket;
 }

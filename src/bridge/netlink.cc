@@ -31,7 +31,9 @@ namespace {
 
 using Cache = std::unique_ptr<nl_cache, decltype(&nl_cache_free)>;
 using io::check_netlink_result;
+using io::make_netlink_request;
 using io::NetlinkLink;
+using io::NetlinkMessage;
 
 uint64_t load_big_endian(const void* data, size_t size) {
   uint64_t value = 0;
@@ -53,23 +55,16 @@ void visit_objects(Load load, std::string_view operation,
   }
 }
 
-int receive_entries(nl_sock* socket, nl_recvmsg_msg_cb_t append_entry, void* entries) {
-  const std::unique_ptr<nl_cb, decltype(&nl_cb_put)> callbacks(nl_cb_alloc(NL_CB_DEFAULT),
-                                                               nl_cb_put);
-  nl_cb_set(callbacks.get(), NL_CB_VALID, NL_CB_CUSTOM, append_entry, entries);
-  return nl_recvmsgs(socket, callbacks.get());
-}
-
 /// Repeats a dump that a concurrent change has interrupted.
 template <typename Entry, typename Request>
 std::vector<Entry> dump_entries(nl_sock* socket, int type, Request request,
-                                nl_recvmsg_msg_cb_t append_entry, std::string_view operation) {
+                                void (*append_entry)(nlmsghdr*, std::vector<Entry>&),
+                                std::string_view operation) {
   constexpr int kMaxAttemptCount = 20;
   for (int attempt = 1;; ++attempt) {
-    check_netlink_result(nl_send_simple(socket, type, NLM_F_DUMP, &request, sizeof request),
-                         operation);
     std::vector<Entry> entries;
-    const int result = receive_entries(socket, append_entry, &entries);
+    const int result = io::run_query(socket, make_netlink_request(type, NLM_F_DUMP, request),
+                                     [&](nlmsghdr* header) { append_entry(header, entries); });
     if (result != -NLE_DUMP_INTR || attempt == kMaxAttemptCount) {
       check_netlink_result(result, operation);
       return entries;
@@ -98,8 +93,7 @@ Attributes parse_attributes(std::string_view bytes) {
 std::string get_text(const std::string& payload) { return payload.substr(0, payload.find('\0')); }
 
 // libnl's link objects drop the attributes that it does not know, and a take-over must see them.
-int append_link(nl_msg* message, void* links) {
-  nlmsghdr* header = nlmsg_hdr(message);
+void append_link(nlmsghdr* header, std::vector<Link>& links) {
   const auto* info = static_cast<const ifinfomsg*>(nlmsg_data(header));
   Attributes attributes =
       parse_attributes({reinterpret_cast<const char*>(nlmsg_attrdata(header, sizeof *info)),
@@ -136,24 +130,21 @@ int append_link(nl_msg* message, void* links) {
                   .udp_port = ntohs(link.settings.get_integer(IFLA_VXLAN_PORT)),
                   .local_address = ntohl(link.settings.get_integer(IFLA_VXLAN_LOCAL))};
   }
-  static_cast<std::vector<Link>*>(links)->push_back(std::move(link));
-  return NL_OK;
+  links.push_back(std::move(link));
 }
 
 /// Returns a libnl error code.
 int query_link(nl_sock* socket, int ifindex, const char* name, std::vector<Link>& links) {
   nl_msg* request = nullptr;
   int result = rtnl_link_build_get_request(ifindex, name, &request);
-  result = result < 0 ? result : nl_send_auto(socket, request);
-  nlmsg_free(request);
-  result = result < 0 ? result : receive_entries(socket, append_link, &links);
+  const auto read_link = [&](nlmsghdr* header) { append_link(header, links); };
+  result = result < 0 ? result : io::run_query(socket, {request, nlmsg_free}, read_link);
   return result < 0 ? result : nl_wait_for_ack(socket);
 }
 
-int append_namespace_id(nl_msg* message, void* ids) {
-  const nlattr* id = nlmsg_find_attr(nlmsg_hdr(message), sizeof(rtgenmsg), NETNSA_NSID);
-  static_cast<std::vector<int>*>(ids)->push_back(nla_get_s32(id));
-  return NL_OK;
+void append_namespace_id(nlmsghdr* header, std::vector<int>& ids) {
+  const nlattr* id = nlmsg_find_attr(header, sizeof(rtgenmsg), NETNSA_NSID);
+  ids.push_back(nla_get_s32(id));
 }
 
 /// A request with one 32-bit attribute, in the layout of the message.
@@ -168,12 +159,12 @@ struct RequestWithAttribute {
 int change_alternative_name(nl_sock* socket, int type, int flags, int ifindex,
                             const std::string& name) {
   ifinfomsg info{.ifi_index = ifindex};
-  nl_msg* message = nlmsg_alloc_simple(type, flags);
-  nlmsg_append(message, &info, sizeof info, NLMSG_ALIGNTO);
+  const NetlinkMessage request = make_netlink_request(type, flags, info);
+  nl_msg* message = request.get();
   nlattr* properties = nla_nest_start(message, IFLA_PROP_LIST | NLA_F_NESTED);
   nla_put_string(message, IFLA_ALT_IFNAME, name.c_str());
   nla_nest_end(message, properties);
-  return nl_send_sync(socket, message);
+  return io::run_request(socket, request);
 }
 
 template <typename Modify>
@@ -213,12 +204,11 @@ std::set<int> list_bridges_with_vlan_entries(std::span<const DumpedFdbEntry> dum
 
 // libnl's neighbor objects omit the destination of an AF_BRIDGE entry and merge the entries of one
 // MAC address, so forwarding entries are built and parsed as attributes.
-int append_fdb_entry(nl_msg* message, void* entries) {
-  nlmsghdr* header = nlmsg_hdr(message);
+void append_fdb_entry(nlmsghdr* header, std::vector<DumpedFdbEntry>& entries) {
   std::array<nlattr*, NDA_MAX + 1> attributes{};
   if (nlmsg_parse(header, sizeof(ndmsg), attributes.data(), NDA_MAX, nullptr) < 0 ||
       attributes[NDA_LLADDR] == nullptr || nla_len(attributes[NDA_LLADDR]) != ETH_ALEN) {
-    return NL_SKIP;
+    return;
   }
   const auto* neighbor = static_cast<const ndmsg*>(nlmsg_data(header));
   FdbEntry entry{.ifindex = neighbor->ndm_ifindex,
@@ -240,7 +230,7 @@ int append_fdb_entry(nl_msg* message, void* entries) {
       }
     }
   } else if (attributes[NDA_MASTER] == nullptr) {
-    return NL_SKIP;
+    return;
   } else {
     entry.is_movable = (neighbor->ndm_flags & NTF_STICKY) == 0;
   }
@@ -258,23 +248,19 @@ int append_fdb_entry(nl_msg* message, void* entries) {
   const auto get_integer = [&](int type, auto get) {
     return attributes[type] != nullptr && !entry.remote_address ? get(attributes[type]) : 0;
   };
-  static_cast<std::vector<DumpedFdbEntry>*>(entries)->push_back(
-      {entry, static_cast<int>(get_integer(NDA_MASTER, nla_get_u32)),
-       static_cast<uint16_t>(get_integer(NDA_VLAN, nla_get_u16))});
-  return NL_OK;
+  entries.push_back({entry, static_cast<int>(get_integer(NDA_MASTER, nla_get_u32)),
+                     static_cast<uint16_t>(get_integer(NDA_VLAN, nla_get_u16))});
 }
 
-int append_secondary_address(nl_msg* message, void* entries) {
-  nlmsghdr* header = nlmsg_hdr(message);
+void append_secondary_address(nlmsghdr* header, std::vector<FdbEntry>& entries) {
   const nlattr* address = nlmsg_find_attr(header, sizeof(ndmsg), NDA_LLADDR);
   const auto* neighbor = static_cast<const ndmsg*>(nlmsg_data(header));
   if (address == nullptr || nla_len(address) != ETH_ALEN || (neighbor->ndm_flags & NTF_SELF) == 0 ||
       (*static_cast<const uint8_t*>(nla_data(address)) & 1) != 0) {
-    return NL_SKIP;
+    return;
   }
-  static_cast<std::vector<FdbEntry>*>(entries)->push_back(
+  entries.push_back(
       {.ifindex = neighbor->ndm_ifindex, .mac = load_big_endian(nla_data(address), ETH_ALEN)});
-  return NL_OK;
 }
 
 int send_fdb_request(nl_sock* socket, int type, int flags, const FdbEntry& entry) {
@@ -287,8 +273,8 @@ int send_fdb_request(nl_sock* socket, int type, int flags, const FdbEntry& entry
     neighbor.ndm_flags |= entry.remote_address ? NTF_EXT_LEARNED : 0;
   }
   const uint64_t mac = htobe64(entry.mac << 16);
-  nl_msg* message = nlmsg_alloc_simple(type, flags);
-  nlmsg_append(message, &neighbor, sizeof neighbor, NLMSG_ALIGNTO);
+  const NetlinkMessage request = make_netlink_request(type, flags, neighbor);
+  nl_msg* message = request.get();
   nla_put(message, NDA_LLADDR, ETH_ALEN, &mac);
   if (entry.remote_address && !entry.destination_attributes.contains(NDA_DST)) {
     nla_put_u32(message, NDA_DST, htonl(*entry.remote_address));
@@ -302,7 +288,7 @@ int send_fdb_request(nl_sock* socket, int type, int flags, const FdbEntry& entry
   for (const auto& [attribute_type, payload] : entry.destination_attributes) {
     nla_put(message, attribute_type, static_cast<int>(payload.size()), payload.data());
   }
-  return nl_send_sync(socket, message);
+  return io::run_request(socket, request);
 }
 
 }  // namespace
@@ -439,7 +425,8 @@ uint32_t Netlink::exchange_mtu(const Link& link, uint32_t mtu) {
   nl_socket_disable_auto_ack(monitor.get());
   std::vector<Link> states = {link, get_link(link.name)};
   set_mtu(link.ifindex, mtu);
-  while (receive_entries(monitor.get(), append_link, &states) >= 0) {
+  const auto read_link = [&](nlmsghdr* header) { append_link(header, states); };
+  while (io::receive_messages(monitor.get(), read_link) >= 0) {
   }
   std::erase_if(
       states, [&](const Link& state) { return state.ifindex != link.ifindex || state.mtu == mtu; });
@@ -481,12 +468,12 @@ void Netlink::set_mtu(int ifindex, uint32_t mtu) {
 
 void Netlink::set_multicast_router(int ifindex) {
   ifinfomsg info{.ifi_family = AF_BRIDGE, .ifi_index = ifindex};
-  nl_msg* message = nlmsg_alloc_simple(RTM_SETLINK, 0);
-  nlmsg_append(message, &info, sizeof info, NLMSG_ALIGNTO);
+  const NetlinkMessage request = make_netlink_request(RTM_SETLINK, 0, info);
+  nl_msg* message = request.get();
   nlattr* settings = nla_nest_start(message, IFLA_PROTINFO | NLA_F_NESTED);
   nla_put_u8(message, IFLA_BRPORT_MULTICAST_ROUTER, MDB_RTR_TYPE_PERM);
   nla_nest_end(message, settings);
-  check_netlink_result(nl_send_sync(socket_.get(), message),
+  check_netlink_result(io::run_request(socket_.get(), request),
                        fmt::format("set mcast_router on network device {}", ifindex));
 }
 
@@ -512,7 +499,8 @@ int Netlink::find_namespace_id(int descriptor) {
   check_netlink_result(nl_send_simple(socket_.get(), RTM_GETNSID, 0, &request, sizeof request),
                        "query a network namespace");
   // An error means that the file is no network namespace.
-  if (receive_entries(socket_.get(), append_namespace_id, &ids) < 0) {
+  if (io::receive_messages(socket_.get(),
+                           [&](nlmsghdr* header) { append_namespace_id(header, ids); }) < 0) {
     return -1;
   }
   check_netlink_result(nl_wait_for_ack(socket_.get()), "query a network namespace");
@@ -524,11 +512,11 @@ int Netlink::assign_namespace_id(int descriptor) {
     return namespace_id;
   }
   rtgenmsg header{};
-  nl_msg* message = nlmsg_alloc_simple(RTM_NEWNSID, 0);
-  nlmsg_append(message, &header, sizeof header, NLMSG_ALIGNTO);
+  const NetlinkMessage request = make_netlink_request(RTM_NEWNSID, 0, header);
+  nl_msg* message = request.get();
   nla_put_s32(message, NETNSA_FD, descriptor);
   nla_put_s32(message, NETNSA_NSID, NETNSA_NSID_NOT_ASSIGNED);
-  nl_send_sync(socket_.get(), message);
+  io::run_request(socket_.get(), request);
   return find_namespace_id(descriptor);
 }
 

@@ -64,21 +64,17 @@ uint16_t get_default_vlan(const Link& bridge) {
 
 std::map<int, PortVlans> list_port_vlans() {
   constexpr std::string_view kOperation = "list the VLANs of the bridges' ports";
-  struct {
-    ifinfomsg link = {.ifi_family = AF_BRIDGE};
-    nlattr attribute = {NLA_HDRLEN + sizeof(uint32_t), IFLA_EXT_MASK};
-    // A range of VLANs then has two entries.
-    uint32_t mask = RTEXT_FILTER_BRVLAN_COMPRESSED;
-  } request;
+  const io::NetlinkMessage request =
+      io::make_netlink_request(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{.ifi_family = AF_BRIDGE});
+  // A range of VLANs then has two entries.
+  nla_put_u32(request.get(), IFLA_EXT_MASK, RTEXT_FILTER_BRVLAN_COMPRESSED);
   const io::NetlinkSocket socket = io::open_netlink_socket(NETLINK_ROUTE);
-  io::check_netlink_result(
-      nl_send_simple(socket.get(), RTM_GETLINK, NLM_F_DUMP, &request, sizeof request), kOperation);
   std::map<int, PortVlans> vlans_by_port;
   const auto add_port = [&](nlmsghdr* message) {
     vlans_by_port[static_cast<const ifinfomsg*>(nlmsg_data(message))->ifi_index] =
         parse_vlans(message);
   };
-  io::check_netlink_result(io::receive_messages(socket.get(), add_port), kOperation);
+  io::check_netlink_result(io::run_query(socket.get(), request, add_port), kOperation);
   return vlans_by_port;
 }
 

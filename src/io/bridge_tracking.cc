@@ -12,13 +12,6 @@
 #include <linux/netfilter/nfnetlink.h>
 
 namespace overlay::io {
-namespace {
-
-const nlattr* find_nested(const nlattr* parent, int type) {
-  return ::nla_find(static_cast<nlattr*>(::nla_data(parent)), ::nla_len(parent), type);
-}
-
-}  // namespace
 
 std::optional<std::string> find_tracking_table_without_zone() {
   std::optional<std::string> table_name;
@@ -41,11 +34,7 @@ std::optional<std::string> find_tracking_table_without_zone() {
   const NetlinkSocket socket = nftables::open_rule_socket();
   const nftables::Message request =
       nftables::make_command(NFT_MSG_GETRULE, NLM_F_DUMP, NFPROTO_BRIDGE);
-  check_netlink_result(::nl_send_auto(socket.get(), request.get()), kOperation);
-  // A concurrent transaction only marks the dump, whose rules have all been read.
-  if (const int result = receive_messages(socket.get(), read_rule); result != -NLE_DUMP_INTR) {
-    check_netlink_result(result, kOperation);
-  }
+  check_dump_result(run_query(socket.get(), request, read_rule), kOperation);
   return sets_zone ? std::nullopt : table_name;
 }
 

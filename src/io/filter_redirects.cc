@@ -23,22 +23,15 @@ constexpr std::array<std::pair<const char*, int>, 6> kActionAttributes = {{
     {"bpf", TCA_BPF_ACT},
 }};
 
-/// Returns null if `parent` is null or has no attribute `type`.
-const nlattr* find_child(const nlattr* parent, int type) {
-  return parent != nullptr
-             ? ::nla_find(static_cast<const nlattr*>(::nla_data(parent)), ::nla_len(parent), type)
-             : nullptr;
-}
-
 void add_action_targets(const nlattr* actions, std::set<int>& ifindexes) {
   for (int index = 0; index <= TCA_ACT_MAX_PRIO; ++index) {
-    const nlattr* action = find_child(actions, index);
-    const nlattr* kind = find_child(action, TCA_ACT_KIND);
+    const nlattr* action = find_nested(actions, index);
+    const nlattr* kind = find_nested(action, TCA_ACT_KIND);
     if (kind == nullptr || ::nla_strcmp(kind, "mirred") != 0) {
       continue;
     }
     tc_mirred parameters{};
-    ::nla_memcpy(&parameters, find_child(find_child(action, TCA_ACT_OPTIONS), TCA_MIRRED_PARMS),
+    ::nla_memcpy(&parameters, find_nested(find_nested(action, TCA_ACT_OPTIONS), TCA_MIRRED_PARMS),
                  sizeof parameters);
     if (parameters.eaction == TCA_EGRESS_REDIR) {
       ifindexes.insert(static_cast<int>(parameters.ifindex));
@@ -46,15 +39,14 @@ void add_action_targets(const nlattr* actions, std::set<int>& ifindexes) {
   }
 }
 
-int add_filter_targets(nl_msg* message, void* ifindexes) {
-  const nlattr* kind = ::nlmsg_find_attr(::nlmsg_hdr(message), sizeof(tcmsg), TCA_KIND);
-  const nlattr* options = ::nlmsg_find_attr(::nlmsg_hdr(message), sizeof(tcmsg), TCA_OPTIONS);
+void add_filter_targets(nlmsghdr* message, std::set<int>& ifindexes) {
+  const nlattr* kind = ::nlmsg_find_attr(message, sizeof(tcmsg), TCA_KIND);
+  const nlattr* options = ::nlmsg_find_attr(message, sizeof(tcmsg), TCA_OPTIONS);
   for (const auto& [name, type] : kActionAttributes) {
     if (kind != nullptr && ::nla_strcmp(kind, name) == 0) {
-      add_action_targets(find_child(options, type), *static_cast<std::set<int>*>(ifindexes));
+      add_action_targets(find_nested(options, type), ifindexes);
     }
   }
-  return NL_OK;
 }
 
 }  // namespace
@@ -63,13 +55,12 @@ std::set<int> list_redirect_targets(int ifindex) {
   constexpr std::string_view kOperation = "list the tc filters of a port";
   std::set<int> ifindexes;
   const NetlinkSocket socket = open_netlink_socket(NETLINK_ROUTE);
-  ::nl_socket_modify_cb(socket.get(), NL_CB_VALID, NL_CB_CUSTOM, add_filter_targets, &ifindexes);
+  const auto read_filter = [&](nlmsghdr* message) { add_filter_targets(message, ifindexes); };
   for (const uint32_t direction : {TC_H_MIN_INGRESS, TC_H_MIN_EGRESS}) {
-    tcmsg request = {.tcm_ifindex = ifindex, .tcm_parent = TC_H_MAKE(TC_H_CLSACT, direction)};
-    check_netlink_result(
-        ::nl_send_simple(socket.get(), RTM_GETTFILTER, NLM_F_DUMP, &request, sizeof request),
-        kOperation);
-    check_netlink_result(::nl_recvmsgs_default(socket.get()), kOperation);
+    const NetlinkMessage request = make_netlink_request(
+        RTM_GETTFILTER, NLM_F_DUMP,
+        tcmsg{.tcm_ifindex = ifindex, .tcm_parent = TC_H_MAKE(TC_H_CLSACT, direction)});
+    check_netlink_result(run_query(socket.get(), request, read_filter), kOperation);
   }
   return ifindexes;
 }

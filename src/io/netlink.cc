@@ -1,7 +1,7 @@
 #include "io/netlink.h"
 
 #include <fmt/format.h>
-#include <netlink/msg.h>
+#include <netlink/attr.h>
 
 #include <stdexcept>
 
@@ -12,6 +12,12 @@ namespace overlay::io {
 void check_netlink_result(int result, std::string_view operation) {
   if (result < 0) {
     throw std::runtime_error(fmt::format("{}: {}", operation, ::nl_geterror(result)));
+  }
+}
+
+void check_dump_result(int result, std::string_view operation) {
+  if (result != -NLE_DUMP_INTR) {
+    check_netlink_result(result, operation);
   }
 }
 
@@ -40,7 +46,7 @@ bool discard_notifications(int socket) {
   return has_notification;
 }
 
-int receive_messages(nl_sock* socket, std::function<void(nlmsghdr*)> handle_message) {
+int receive_messages(nl_sock* socket, NetlinkHandler handle_message) {
   const auto callback = [](nl_msg* message, void* handler) -> int {
     (*static_cast<decltype(handle_message)*>(handler))(::nlmsg_hdr(message));
     return NL_OK;
@@ -49,6 +55,22 @@ int receive_messages(nl_sock* socket, std::function<void(nlmsghdr*)> handle_mess
   const int result = ::nl_recvmsgs_default(socket);
   ::nl_socket_modify_cb(socket, NL_CB_VALID, NL_CB_DEFAULT, nullptr, nullptr);
   return result;
+}
+
+int run_query(nl_sock* socket, const NetlinkMessage& request, NetlinkHandler handle_message) {
+  const int result = ::nl_send_auto(socket, request.get());
+  return result < 0 ? result : receive_messages(socket, std::move(handle_message));
+}
+
+int run_request(nl_sock* socket, const NetlinkMessage& request) {
+  const int result = ::nl_send_auto(socket, request.get());
+  return result < 0 ? result : ::nl_wait_for_ack(socket);
+}
+
+nlattr* find_nested(const nlattr* parent, int type) {
+  return parent != nullptr
+             ? ::nla_find(static_cast<nlattr*>(::nla_data(parent)), ::nla_len(parent), type)
+             : nullptr;
 }
 
 NetlinkLink query_link(const std::string& interface) {

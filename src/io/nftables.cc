@@ -16,10 +16,7 @@ namespace overlay::io::nftables {
 namespace {
 
 Message make_message(int type, int flags, uint8_t family, uint16_t resource) {
-  Message message(::nlmsg_alloc_simple(type, NLM_F_REQUEST | flags), ::nlmsg_free);
-  nfgenmsg header = {family, NFNETLINK_V0, htons(resource)};
-  ::nlmsg_append(message.get(), &header, sizeof(header), NLMSG_ALIGNTO);
-  return message;
+  return make_netlink_request(type, flags, nfgenmsg{family, NFNETLINK_V0, htons(resource)});
 }
 
 void put_value(nl_msg* message, int type, std::span<const std::byte> value) {
@@ -147,10 +144,6 @@ void put_byte_order(nl_msg* message, ByteOrder order) {
   ::nla_put(message, NFTA_SET_USERDATA, sizeof user_data, &user_data);
 }
 
-nlattr* find_nested(const nlattr* parent, int type) {
-  return ::nla_find(static_cast<nlattr*>(::nla_data(parent)), ::nla_len(parent), type);
-}
-
 std::set<std::string> parse_element_keys(std::string_view elements) {
   std::set<std::string> keys;
   int size = static_cast<int>(elements.size());
@@ -164,15 +157,14 @@ std::set<std::string> parse_element_keys(std::string_view elements) {
 
 uint32_t get_generation(nl_sock* socket) {
   constexpr std::string_view kOperation = "query the nftables generation";
-  check_netlink_result(::nl_send_auto(socket, make_command(NFT_MSG_GETGEN, 0, AF_UNSPEC).get()),
-                       kOperation);
   uint32_t generation = 0;
   const auto read_reply = [&](nlmsghdr* header) {
     if (const nlattr* attribute = ::nlmsg_find_attr(header, sizeof(nfgenmsg), NFTA_GEN_ID)) {
       generation = ntohl(::nla_get_u32(attribute));
     }
   };
-  check_netlink_result(receive_messages(socket, read_reply), kOperation);
+  check_netlink_result(run_query(socket, make_command(NFT_MSG_GETGEN, 0, AF_UNSPEC), read_reply),
+                       kOperation);
   check_netlink_result(::nl_wait_for_ack(socket), kOperation);
   return generation;
 }

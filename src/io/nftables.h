@@ -11,7 +11,8 @@
 
 namespace overlay::io::nftables {
 
-using Message = std::unique_ptr<nl_msg, void (*)(nl_msg*)>;
+using Message = NetlinkMessage;
+using io::find_nested;
 
 /// `command` is an NFT_MSG_* value, and `family` an NFPROTO_* value.
 Message make_command(int command, int flags, uint8_t family);
@@ -50,8 +51,6 @@ enum class ByteOrder : uint8_t { kHost = 1, kBigEndian };
 /// Tells the nft program how to print the keys of a new set.
 void put_byte_order(nl_msg* message, ByteOrder order);
 
-/// Returns null if `parent` has no such attribute.
-nlattr* find_nested(const nlattr* parent, int type);
 /// `elements` is the payload of NFTA_SET_ELEM_LIST_ELEMENTS.
 std::set<std::string> parse_element_keys(std::string_view elements);
 

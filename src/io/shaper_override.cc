@@ -23,8 +23,7 @@ constexpr std::string_view kFileExtension = ".shapers";
 /// Changes the attribute `type` of `options`, if it is a `Parameters`.
 template <typename Parameters, typename Change>
 void change_parameters(nlattr* options, int type, Change change) {
-  nlattr* attribute =
-      ::nla_find(static_cast<nlattr*>(::nla_data(options)), ::nla_len(options), type);
+  nlattr* attribute = find_nested(options, type);
   if (attribute != nullptr && ::nla_len(attribute) == sizeof(Parameters)) {
     change(*static_cast<Parameters*>(::nla_data(attribute)));
   }
@@ -99,39 +98,31 @@ void ShaperOverride::load_shapers() {
 }
 
 void ShaperOverride::read_shapers(int request_type) {
-  const auto append_shaper = [](nl_msg* message, void* context) -> int {
-    auto& self = *static_cast<ShaperOverride*>(context);
-    nlmsghdr* header = ::nlmsg_hdr(message);
+  const auto append_shaper = [this](nlmsghdr* header) {
     const auto& object = *static_cast<const tcmsg*>(::nlmsg_data(header));
     const nlattr* kind = ::nlmsg_find_attr(header, sizeof object, TCA_KIND);
     const nlattr* options = ::nlmsg_find_attr(header, sizeof object, TCA_OPTIONS);
     const char* expected_kind = header->nlmsg_type == RTM_NEWQDISC ? "tbf" : "htb";
-    if (object.tcm_ifindex == self.ifindex_ && kind != nullptr && options != nullptr &&
+    if (object.tcm_ifindex == ifindex_ && kind != nullptr && options != nullptr &&
         ::nla_strcmp(kind, expected_kind) == 0) {
-      self.shapers_.push_back(
-          {header->nlmsg_type,
-           {.tcm_ifindex = object.tcm_ifindex,
-            .tcm_handle = object.tcm_handle,
-            .tcm_parent = object.tcm_parent},
-           expected_kind,
-           {static_cast<const uint8_t*>(::nla_data(options)),
-            static_cast<const uint8_t*>(::nla_data(options)) + ::nla_len(options)}});
+      shapers_.push_back({header->nlmsg_type,
+                          {.tcm_ifindex = object.tcm_ifindex,
+                           .tcm_handle = object.tcm_handle,
+                           .tcm_parent = object.tcm_parent},
+                          expected_kind,
+                          {static_cast<const uint8_t*>(::nla_data(options)),
+                           static_cast<const uint8_t*>(::nla_data(options)) + ::nla_len(options)}});
     }
-    return NL_OK;
   };
   constexpr std::string_view kOperation = "list the shapers of a port";
-  tcmsg request = {.tcm_ifindex = ifindex_};
-  ::nl_socket_modify_cb(socket_.get(), NL_CB_VALID, NL_CB_CUSTOM, append_shaper, this);
-  check_netlink_result(
-      ::nl_send_simple(socket_.get(), request_type, NLM_F_DUMP, &request, sizeof request),
-      kOperation);
-  check_netlink_result(::nl_recvmsgs_default(socket_.get()), kOperation);
+  const NetlinkMessage request =
+      make_netlink_request(request_type, NLM_F_DUMP, tcmsg{.tcm_ifindex = ifindex_});
+  check_netlink_result(run_query(socket_.get(), request, append_shaper), kOperation);
 }
 
 void ShaperOverride::write_shaper(const Shaper& shaper, bool is_unlimited) const {
-  nl_msg* message = ::nlmsg_alloc_simple(shaper.message_type, 0);
-  tcmsg header = shaper.header;
-  ::nlmsg_append(message, &header, sizeof header, NLMSG_ALIGNTO);
+  const NetlinkMessage request = make_netlink_request(shaper.message_type, 0, shaper.header);
+  nl_msg* message = request.get();
   ::nla_put_string(message, TCA_KIND, shaper.kind.c_str());
   nlattr* options = ::nla_reserve(message, TCA_OPTIONS, static_cast<int>(shaper.options.size()));
   std::memcpy(::nla_data(options), shaper.options.data(), shaper.options.size());
@@ -146,8 +137,7 @@ void ShaperOverride::write_shaper(const Shaper& shaper, bool is_unlimited) const
     });
   }
   // The device may have gone with its guest.
-  if (const int result = ::nl_send_sync(socket_.get(), message);
-      result < 0 && result != -NLE_NODEV) {
+  if (const int result = run_request(socket_.get(), request); result < 0 && result != -NLE_NODEV) {
     spdlog::warn("cannot change the {} rate of network device {}: {}", shaper.kind, ifindex_,
                  ::nl_geterror(result));
   }

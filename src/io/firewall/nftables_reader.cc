@@ -219,12 +219,11 @@ class Reader {
   void run_dump(const nftables::Message& request,
                 const std::function<void(uint8_t, const Attribute&)>& visit) {
     constexpr std::string_view kOperation = "list the nftables rules";
-    check_netlink_result(::nl_send_auto(socket_, request.get()), kOperation);
-    const int result = receive_messages(socket_, [&](nlmsghdr* header) {
+    const int result = run_query(socket_, request, [&](nlmsghdr* header) {
       visit(static_cast<const nfgenmsg*>(::nlmsg_data(header))->nfgen_family, Attribute(header));
     });
-    if (result != -NLE_DUMP_INTR && result != -NLE_OBJ_NOTFOUND) {
-      check_netlink_result(result, kOperation);
+    if (result != -NLE_OBJ_NOTFOUND) {
+      check_dump_result(result, kOperation);
     }
   }
 

@@ -30,8 +30,7 @@ int list_chains(nl_sock* socket, const std::string& table_name, uint8_t family,
       names.insert(get_name(NFTA_CHAIN_NAME));
     }
   };
-  const int result = ::nl_send_auto(socket, request.get());
-  return result < 0 ? result : receive_messages(socket, add_chain);
+  return run_query(socket, request, add_chain);
 }
 
 /// Returns true if the table may have had an obsolete chain.
@@ -43,8 +42,8 @@ bool update_table(nl_sock* socket, bool is_owned, uint8_t family,
   // A host without such guests needs neither nftables nor CAP_NET_ADMIN. A concurrent transaction
   // can make the list incomplete, which the next update repairs.
   const int list_result = list_chains(socket, table_name, family, obsolete_chains);
-  if (!inputs.empty() && list_result != -NLE_DUMP_INTR) {
-    check_netlink_result(list_result, "list the nftables chains");
+  if (!inputs.empty()) {
+    check_dump_result(list_result, "list the nftables chains");
   }
   int first_error = 0;
   for (const MarkedInput& input : inputs) {
