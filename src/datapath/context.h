@@ -1,11 +1,10 @@
 #pragma once
 
-#include <algorithm>
 #include <numeric>
 #include <vector>
 
 #include "datapath/broadcast_signals.h"
-#include "datapath/engine.h"
+#include "datapath/engine_time.h"
 #include "datapath/fragment_cache.h"
 #include "datapath/hold_pool.h"
 #include "datapath/option_usage.h"
@@ -21,13 +20,13 @@ namespace overlay::datapath {
 class ReceiveOffload;
 class SendOffload;
 
-/// What all parts of one engine share.
-struct Context {
+/// What all parts of one engine share. A class that needs only a few members takes those instead.
+struct Context : EngineTime {
   static constexpr protocol::RecordKey kUnleasedSenderKey = {protocol::RecordKind::kUnleasedSender};
 
   Context(EngineConfig config, Clock& clock)
-      : config(std::move(config)),
-        clock(clock),
+      : EngineTime{clock},
+        config(std::move(config)),
         hold_pool(this->config.hold_capacity_bytes, counters, clock.now()),
         sent_packets(counters, this->config.crash_log.get()),
         fragments(this->config.crash_log.get()),
@@ -49,9 +48,6 @@ struct Context {
     }
   }
 
-  /// Never yields the same time twice, so times also order events.
-  void update_time() { now = std::max(clock.now(), now + protocol::Duration(1)); }
-
   uint16_t get_link_mtu() const { return config.underlay_mtu; }
   /// The sum over the formats of the counters that begin with `first`.
   uint64_t sum_format_counters(Counter first) const {
@@ -59,8 +55,6 @@ struct Context {
   }
 
   EngineConfig config;
-  Clock& clock;
-  protocol::Time now = protocol::kDistantPast;
   /// The frames being received were held behind a gap, while a later one of their path was
   /// delivered.
   bool is_overtaken = false;

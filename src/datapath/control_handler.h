@@ -105,9 +105,9 @@ class ControlHandler {
   /// By message type.
   std::array<Registration, 256> registrations_;
   EchoHandler echo_handler_{context_, transmitter_, *this};
-  RevisionVerifier witnesses_{context_, tables_, *this};
+  RevisionVerifier witnesses_{context_, context_.config, tables_, *this};
   LeaseReleases lease_releases_{context_, tables_, responder_, *this};
-  SenderLimits sender_limits_{context_, transmitter_, uplink_, *this};
+  SenderLimits sender_limits_{context_, context_.counters, transmitter_, uplink_, *this};
   FenceHandler fences_{context_,   transmitter_,   uplink_,          tables_,
                        responder_, fenced_frames_, repair_receiver_, observer_};
   std::deque<DeferredRequest> deferred_requests_;

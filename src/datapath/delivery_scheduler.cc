@@ -53,7 +53,7 @@ void DeliveryScheduler::begin_uplink_batch(size_t packet_count) {
 }
 
 void DeliveryScheduler::repay_debts() {
-  const Duration elapsed = context_.now - std::exchange(last_repayment_time_, context_.now);
+  const Duration elapsed = time_.now - std::exchange(last_repayment_time_, time_.now);
   if (indebted_networks_.empty()) {
     return;
   }
@@ -214,20 +214,20 @@ void DeliveryScheduler::set_shed(NetworkLoad& network, bool is_shed) {
     shed_network_count_ = is_shed ? shed_network_count_ + 1 : shed_network_count_ - 1;
     network.offered_counts.clear();
     network.total_offered_count = 0;
-    network.last_drop_time = network.last_decay_time = context_.now;
+    network.last_drop_time = network.last_decay_time = time_.now;
   }
 }
 
 bool DeliveryScheduler::should_shed(NetworkLoad& network, wire::MacAddress source,
                                     size_t copy_count) {
-  if (network.deferred_count == 0 && context_.now - network.last_drop_time > kShedTimeout) {
+  if (network.deferred_count == 0 && time_.now - network.last_drop_time > kShedTimeout) {
     set_shed(network, false);
   }
   if (!network.is_shed) {
     return false;
   }
-  if (context_.now - network.last_decay_time > kOfferHalfLife) {
-    network.last_decay_time = context_.now;
+  if (time_.now - network.last_decay_time > kOfferHalfLife) {
+    network.last_decay_time = time_.now;
     network.total_offered_count = 0;
     absl::erase_if(network.offered_counts, [&](auto& entry) {
       network.total_offered_count += entry.second /= 2;
@@ -248,7 +248,7 @@ bool DeliveryScheduler::should_shed(NetworkLoad& network, wire::MacAddress sourc
   if (!is_over_debt && (work <= kShedQueueWork || (!is_heavy && !is_full))) {
     return false;
   }
-  network.last_drop_time = context_.now;
+  network.last_drop_time = time_.now;
   return true;
 }
 

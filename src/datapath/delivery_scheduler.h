@@ -21,7 +21,7 @@
 #include <deque>
 #include <map>
 
-#include "datapath/context.h"
+#include "datapath/engine_time.h"
 
 namespace overlay::datapath {
 
@@ -83,7 +83,7 @@ class DeliveryScheduler {
   /// The debt that all networks together may have.
   static constexpr protocol::Duration kMaxDebt = std::chrono::milliseconds(5);
 
-  DeliveryScheduler(Context& context, Uplink& uplink) : context_(context), uplink_(uplink) {}
+  DeliveryScheduler(const EngineTime& time, Uplink& uplink) : time_(time), uplink_(uplink) {}
 
   void add_port(uint32_t vni, PortLoad& port);
   void remove_port(uint32_t vni, PortLoad& port);
@@ -132,7 +132,7 @@ class DeliveryScheduler {
   bool exceeds_debt(const NetworkLoad& network, protocol::Duration limit) const;
   void set_shed(NetworkLoad& network, bool is_shed);
 
-  Context& context_;
+  const EngineTime& time_;
   Uplink& uplink_;
   std::map<uint32_t, NetworkLoad> networks_;
   std::vector<NetworkLoad*> scheduled_networks_;

@@ -10,7 +10,8 @@ std::vector<schema::PeerReport> Engine::summarize_peers() const {
   std::vector<schema::PeerReport> reports;
   for (const auto& [address, peer] : pipeline.tables.get_peers()) {
     if (peer->has_recent_frames()) {
-      reports.push_back(make_peer_summary(*peer, pipeline.context));
+      reports.push_back(
+          make_peer_summary(*peer, pipeline.context.config.worker_index, pipeline.context.now));
     }
   }
   return reports;
@@ -41,8 +42,10 @@ EchoHandler& Engine::get_echo_handler() {
 std::optional<schema::PeerReport> Engine::describe_peer(wire::Ipv4Address peer) const {
   const Pipeline& pipeline = implementation_->begin_operation();
   const Peer* entry = pipeline.tables.find_peer(peer);
-  return entry == nullptr ? std::nullopt
-                          : std::optional(make_peer_report(*entry, pipeline.context));
+  return entry == nullptr
+             ? std::nullopt
+             : std::optional(make_peer_report(*entry, pipeline.context.config.worker_index,
+                                              pipeline.context.now));
 }
 
 schema::TraceReport Engine::trace_frame(VmKey source, wire::Bytes frame) const {
@@ -76,7 +79,8 @@ schema::TraceReport Engine::trace_frame(VmKey source, wire::Bytes frame) const {
     report.set_outer_source_port(wire::kFirstLanePort +
                                  pipeline.context.config.worker_index * wire::kLaneCount +
                                  destination->peer->get_port_index(report.lane()));
-    *report.mutable_peer() = make_peer_report(*destination->peer, pipeline.context);
+    *report.mutable_peer() = make_peer_report(
+        *destination->peer, pipeline.context.config.worker_index, pipeline.context.now);
   }
   const policy::Policy& policy = destination->network->policy;
   report.set_is_allowed_by_policy(

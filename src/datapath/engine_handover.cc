@@ -130,7 +130,7 @@ void Engine::import_state(const std::string& state) {
   pipeline.responder.restore(saved.responder(), saved.incarnation());
 
   context.fragments.restore(saved, context.now);
-  HeldFrameCodec codec(context, saved);
+  HeldFrameCodec codec(context.hold_pool, context.config.codecs, saved);
   for (const state::Peer& saved_peer : saved.peers()) {
     if (Peer* peer = pipeline.tables.find_peer(saved_peer.address())) {
       peer->restore(saved_peer, codec);

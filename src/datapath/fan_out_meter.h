@@ -11,8 +11,8 @@ namespace overlay::datapath {
 /// lifetime with a flush is left out, because that serves other networks and has its own charges.
 class FanOutMeter {
  public:
-  FanOutMeter(Context& context, LocalPorts& ports, std::span<Vm* const> receivers)
-      : clock_(context.clock), ports_(ports), flush_count_(ports.get_flush_count()) {
+  FanOutMeter(const EngineTime& time, LocalPorts& ports, std::span<Vm* const> receivers)
+      : clock_(time.clock), ports_(ports), flush_count_(ports.get_flush_count()) {
     if (receivers.size() > 1 && ports.get_scheduler().is_metering_fan_out()) {
       start_time_ = clock_.now();
       const auto local = std::ranges::find_if(receivers, &Vm::port);

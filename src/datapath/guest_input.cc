@@ -24,7 +24,7 @@ OwnedFrame copy_without_annotation(wire::Bytes frame, BridgePort& bridge) {
 void GuestInput::set_limits(uint64_t max_bits_per_second, uint32_t max_broadcasts_per_second) {
   if (!has_limits() && counters_[kVmSentFrames] != 0) {
     ring_state_ = RingState::kEmpty;
-    empty_at_ = context_.now;
+    empty_at_ = time_.now;
   }
   // The segments of two TCP packets with segmentation offload fit the bucket at any rate.
   byte_limiter_.set_rate(static_cast<double>(max_bits_per_second) / 8, 2 * kMaxGuestFrameSize);
@@ -42,7 +42,7 @@ GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> bu
                                          FrameObserver* observer) {
   is_batch_in_device_ = unsent_frames_.empty();
   if (!is_batch_in_device_) [[unlikely]] {
-    context_.update_time();
+    time_.update_time();
     const std::span<const wire::Bytes> frames = peek_unsent_frames(buffer);
     return {frames.size(), frames};
   }
@@ -55,14 +55,14 @@ GuestInput::Batch GuestInput::read_batch(Port& device, std::span<wire::Bytes> bu
     // A guest that reconnects brings its ring.
     if (ring_state_ == RingState::kEmpty || device.get_guest_state() != GuestState::kDetached) {
       ring_state_ = RingState::kEmpty;
-      empty_at_ = context_.now;
+      empty_at_ = time_.now;
     } else {
       ring_state_ = RingState::kUnknown;
     }
     return {};
   }
   ring_state_ = RingState::kNotEmpty;
-  context_.update_time();
+  time_.update_time();
   std::span<wire::Bytes> frames = buffer.first(read_count);
   size_t byte_count = 0;
   size_t max_size = 0;
@@ -109,7 +109,7 @@ void GuestInput::finish_batch(Port& device, const Batch& batch, size_t consumed_
 }
 
 void GuestInput::drop_unsent_frames() {
-  context_.counters[kDropUnknownSource] += unsent_frames_.size();
+  engine_counters_[kDropUnknownSource] += unsent_frames_.size();
   counters_[kVmSentDrops] += unsent_frames_.size();
   unsent_frames_.clear();
 }
@@ -124,23 +124,23 @@ std::span<wire::Bytes> GuestInput::apply_limits(std::span<wire::Bytes> frames) {
   checkpoint_frame_count_ += frames.size();
   if (checkpoint_frame_count_ > kMaxRingSize) {
     checkpoint_frame_count_ = 0;
-    empty_at_ = std::max(empty_at_, std::exchange(checkpoint_time_, context_.now));
+    empty_at_ = std::max(empty_at_, std::exchange(checkpoint_time_, time_.now));
   }
-  const protocol::Duration age = context_.now - empty_at_;
+  const protocol::Duration age = time_.now - empty_at_;
   const protocol::Duration max_delay =
       age > RateLimiter::kBurstDuration ? age : protocol::Duration{};
   const auto exceeds_limit = [&](wire::Bytes frame) {
     const bool is_broadcast = frame.size() >= wire::kEthernetHeaderSize &&
                               wire::is_multicast(wire::load_mac(frame.data()));
     const bool is_dropped =
-        (is_broadcast && !broadcast_limiter_.try_consume(1, context_.now, max_delay)) ||
-        !byte_limiter_.try_consume(static_cast<double>(frame.size()), context_.now, max_delay);
+        (is_broadcast && !broadcast_limiter_.try_consume(1, time_.now, max_delay)) ||
+        !byte_limiter_.try_consume(static_cast<double>(frame.size()), time_.now, max_delay);
     admitted_byte_count_ += is_dropped ? 0 : frame.size();
     return is_dropped;
   };
   const size_t drop_count =
       frames.end() - std::remove_if(frames.begin(), frames.end(), exceeds_limit);
-  context_.counters[kDropLimit] += drop_count;
+  engine_counters_[kDropLimit] += drop_count;
   counters_[kVmSentDrops] += drop_count;
   counters_[kVmLimitDrops] += drop_count;
   return frames.first(frames.size() - drop_count);
@@ -152,7 +152,7 @@ std::vector<TooBigSignal> GuestInput::split_oversize_frames(std::span<const wire
     if (frame.size() <= wire::kMaxFrameSize) {
       add_unsent_frame(frame);
     } else if (wire::is_fragmentable(frame)) {
-      ++context_.counters[kFragmented];
+      ++engine_counters_[kFragmented];
       wire::fragment_ipv4(frame, wire::kMaxFrameSize,
                           [&](wire::Bytes fragment) { add_unsent_frame(fragment); });
     } else {

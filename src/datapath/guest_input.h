@@ -4,9 +4,11 @@
 #include <deque>
 #include <vector>
 
-#include "datapath/context.h"
+#include "datapath/engine_time.h"
 #include "datapath/frame_observer.h"
+#include "datapath/hold_pool.h"
 #include "datapath/rate_limiter.h"
+#include "datapath/too_big_signal.h"
 #include "datapath/vm_counters.h"
 
 namespace overlay::datapath {
@@ -21,11 +23,12 @@ namespace overlay::datapath {
 /// to be empty. A worker that reads late therefore does not turn a steady stream into a burst.
 class GuestInput {
  public:
-  GuestInput(Context& context, VmKey vm, VmCounters& counters)
-      : context_(context),
+  GuestInput(EngineTime& time, Counters& engine_counters, VmKey vm, VmCounters& counters)
+      : time_(time),
+        engine_counters_(engine_counters),
         vm_(vm),
         counters_(counters),
-        empty_at_(context.now - kMaxHoldTime),
+        empty_at_(time.now - kMaxHoldTime),
         checkpoint_time_(empty_at_) {}
 
   /// Limits of 0 mean none.
@@ -37,7 +40,7 @@ class GuestInput {
   /// For the bytes that a classifier has sent in place of the worker.
   void charge_bytes(uint64_t byte_count) {
     if (byte_count != 0) {
-      byte_limiter_.consume(static_cast<double>(byte_count), context_.now);
+      byte_limiter_.consume(static_cast<double>(byte_count), time_.now);
     }
   }
   /// The worker does not poll an idle port. By now it would have read a frame from before `time`.
@@ -72,7 +75,8 @@ class GuestInput {
   /// Makes `frames` the unsent ones, and returns signals for those that are too big instead.
   std::vector<TooBigSignal> split_oversize_frames(std::span<const wire::Bytes> frames);
 
-  Context& context_;
+  EngineTime& time_;
+  Counters& engine_counters_;
   VmKey vm_;
   VmCounters& counters_;
   bool is_batch_in_device_ = false;

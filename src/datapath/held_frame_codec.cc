@@ -1,12 +1,15 @@
 #include "datapath/held_frame_codec.h"
 
+#include "protocol/state_fields.h"
 #include "wire/directed_copy.h"
 
 namespace overlay::datapath {
 
 using protocol::check_state;
 
-HeldFrameCodec::HeldFrameCodec(Context& context, const state::Engine& input) : context_(&context) {
+HeldFrameCodec::HeldFrameCodec(HoldPool& hold_pool, const wire::CodecTable& codecs,
+                               const state::Engine& input)
+    : hold_pool_(&hold_pool) {
   for (const state::Source& source : input.sources()) {
     check_state(
         source.tags_size() <= int{wire::kMaxTagCount} && source.vni() < wire::kManagementVni,
@@ -14,7 +17,7 @@ HeldFrameCodec::HeldFrameCodec(Context& context, const state::Engine& input) : c
     sources_.push_back(std::make_shared<Encapsulation>(
         VmKey{source.vni(), source.mac()},
         std::vector<uint32_t>(source.tags().begin(), source.tags().end()), source.may_omit_tags(),
-        context.config.codecs, source.has_loss_repair()));
+        codecs, source.has_loss_repair()));
   }
 }
 
@@ -54,9 +57,8 @@ std::pair<ValidatedFrame, std::shared_ptr<const Encapsulation>> HeldFrameCodec::
 void HeldFrameCodec::restore(const SavedFrames& saved, HoldQueue& queue) {
   for (const state::HeldFrame& saved_frame : saved) {
     const auto [frame, encapsulation] = read_frame(saved_frame);
-    context_->hold_pool.push(
-        queue, context_->hold_pool.allocate(frame, encapsulation, encapsulation->source,
-                                            protocol::read_time(saved_frame.enqueued_at())));
+    hold_pool_->push(queue, hold_pool_->allocate(frame, encapsulation, encapsulation->source,
+                                                 protocol::read_time(saved_frame.enqueued_at())));
   }
 }
 

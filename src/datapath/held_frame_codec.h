@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "datapath/context.h"
+#include "datapath/encapsulation.h"
+#include "datapath/hold_pool.h"
+#include "protocol/engine_state.pb.h"
 
 namespace overlay::datapath {
 
@@ -14,7 +16,7 @@ class HeldFrameCodec {
   /// For saving: adds encapsulations to `output`.
   explicit HeldFrameCodec(state::Engine& output) : output_(&output) {}
   /// For restoring.
-  HeldFrameCodec(Context& context, const state::Engine& input);
+  HeldFrameCodec(HoldPool& hold_pool, const wire::CodecTable& codecs, const state::Engine& input);
 
   void save(const HoldQueue& queue, SavedFrames& saved);
   void restore(const SavedFrames& saved, HoldQueue& queue);
@@ -27,7 +29,7 @@ class HeldFrameCodec {
  private:
   state::Engine* output_ = nullptr;
   absl::flat_hash_map<const Encapsulation*, uint32_t> source_indexes_;
-  Context* context_ = nullptr;
+  HoldPool* hold_pool_ = nullptr;
   std::vector<std::shared_ptr<const Encapsulation>> sources_;
 };
 

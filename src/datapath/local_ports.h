@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "datapath/context.h"
 #include "datapath/delivery_scheduler.h"
 #include "datapath/guest_input.h"
 #include "datapath/policy/rule_enforcer.h"
@@ -22,7 +23,8 @@ struct PartialBroadcast {
 
 /// A local VM's side of the pipeline. It exists while the VM is in the tables or has a device.
 struct LocalPort {
-  LocalPort(Context& context, VmKey key) : key(key), input(context, key, counters) {}
+  LocalPort(Context& context, VmKey key)
+      : key(key), input(context, context.counters, key, counters) {}
 
   bool has_bridge() const { return device != nullptr && device->bridge; }
   /// False while frames that a local sender had no time to deliver wait in its network.

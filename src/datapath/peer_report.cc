@@ -10,7 +10,8 @@ using std::chrono::duration_cast;
 /// Longer than any retransmission timeout.
 constexpr protocol::Duration kUnreachableDelay = std::chrono::seconds(1);
 
-void add_bad_paths(const Peer& peer, const Context& context, schema::PeerReport& report) {
+void add_bad_paths(const Peer& peer, uint32_t worker_index, protocol::Time now,
+                   schema::PeerReport& report) {
   const protocol::PeerSession& session = peer.get_session();
   const protocol::LaneTable& lanes = peer.get_lanes();
   // The paths of an unreachable format are reported as one, and a path is tested only while it is
@@ -18,17 +19,17 @@ void add_bad_paths(const Peer& peer, const Context& context, schema::PeerReport&
   const wire::Format format = session.get_target();
   protocol::PathSet home_paths = 0;
   for (uint8_t lane = 0; lane < wire::kLaneCount && !session.is_unreachable(format); ++lane) {
-    if (lanes.get_lane(lane).is_active(context.now)) {
+    if (lanes.get_lane(lane).is_active(now)) {
       home_paths |= protocol::to_path_set(lanes.get_preferred_path(lane, session));
     }
   }
   protocol::visit_paths(home_paths, [&](PathId id) {
     const Path& path = lanes.get_path(id);
-    if (path.get_health() < Path::Health::kDead && !lanes.has_reduced_mtu(id, context.now)) {
+    if (path.get_health() < Path::Health::kDead && !lanes.has_reduced_mtu(id, now)) {
       return;
     }
     schema::BadPath& bad_path = *report.add_bad_paths();
-    bad_path.set_source_port(wire::kFirstLanePort + context.config.worker_index * wire::kLaneCount +
+    bad_path.set_source_port(wire::kFirstLanePort + worker_index * wire::kLaneCount +
                              protocol::get_port_index(id));
     bad_path.set_format(format);
     if (path.get_health() < Path::Health::kDead) {
@@ -42,10 +43,9 @@ void add_bad_paths(const Peer& peer, const Context& context, schema::PeerReport&
 
 }  // namespace
 
-schema::PeerReport make_peer_summary(const Peer& peer, const Context& context) {
+schema::PeerReport make_peer_summary(const Peer& peer, uint32_t worker_index, protocol::Time now) {
   const protocol::PeerSession& session = peer.get_session();
   const protocol::LaneTable& lanes = peer.get_lanes();
-  const protocol::Time now = context.now;
   schema::PeerReport report;
   report.set_address(peer.get_address());
   report.set_is_fallback(session.is_fallback());
@@ -74,15 +74,15 @@ schema::PeerReport make_peer_summary(const Peer& peer, const Context& context) {
                                    (answers ? wire::to_set(format) : 0));
     }
   } else {
-    add_bad_paths(peer, context, report);
+    add_bad_paths(peer, worker_index, now, report);
   }
   return report;
 }
 
-schema::PeerReport make_peer_report(const Peer& peer, const Context& context) {
+schema::PeerReport make_peer_report(const Peer& peer, uint32_t worker_index, protocol::Time now) {
   const protocol::PeerSession& session = peer.get_session();
   const protocol::LaneTable& lanes = peer.get_lanes();
-  schema::PeerReport report = make_peer_summary(peer, context);
+  schema::PeerReport report = make_peer_summary(peer, worker_index, now);
   report.set_round_trip_us(
       duration_cast<std::chrono::microseconds>(session.get_round_trip().get_smoothed()).count());
   report.set_build_formats(session.is_unleased() ? wire::to_set(wire::kOldFormat)
@@ -96,8 +96,8 @@ schema::PeerReport make_peer_report(const Peer& peer, const Context& context) {
     lease.set_format(format);
     lease.set_is_unreachable(session.is_unreachable(format));
     const protocol::Time expiry =
-        std::clamp(session.get_expiry(format), context.now, context.now + protocol::kLeaseDuration);
-    lease.set_remaining_ms(duration_cast<std::chrono::milliseconds>(expiry - context.now).count());
+        std::clamp(session.get_expiry(format), now, now + protocol::kLeaseDuration);
+    lease.set_remaining_ms(duration_cast<std::chrono::milliseconds>(expiry - now).count());
 
     protocol::visit_paths(protocol::get_format_paths(format), [&](PathId id) {
       const Path& path = lanes.get_path(id);

@@ -5,8 +5,8 @@
 
 namespace overlay::datapath {
 
-schema::PeerReport make_peer_summary(const Peer& peer, const Context& context);
+schema::PeerReport make_peer_summary(const Peer& peer, uint32_t worker_index, protocol::Time now);
 /// The summary, with the leases and every path.
-schema::PeerReport make_peer_report(const Peer& peer, const Context& context);
+schema::PeerReport make_peer_report(const Peer& peer, uint32_t worker_index, protocol::Time now);
 
 }  // namespace overlay::datapath

@@ -61,9 +61,9 @@ double get_burst_size(double frames_per_second) {
 
 }  // namespace
 
-SenderLimits::SenderLimits(Context& context, Transmitter& transmitter, Uplink& uplink,
-                           ControlHandler& control)
-    : context_(context), transmitter_(transmitter), uplink_(uplink) {
+SenderLimits::SenderLimits(EngineTime& time, Counters& counters, Transmitter& transmitter,
+                           Uplink& uplink, ControlHandler& control)
+    : time_(time), counters_(counters), transmitter_(transmitter), uplink_(uplink) {
   control.register_handler(kSenderLimit, MessageRole::kReply, *this);
 }
 
@@ -84,7 +84,7 @@ void SenderLimits::count_frame(const InboundPacket& packet, uint32_t vni, const 
 }
 
 void SenderLimits::finish_batch(size_t packet_count) {
-  const Duration interval = context_.now - std::exchange(last_batch_time_, context_.now);
+  const Duration interval = time_.now - std::exchange(last_batch_time_, time_.now);
   measured_time_ += is_measuring_ ? std::min(interval, kMaxBatchInterval) : Duration{};
   has_paused_in_window_ |= interval >= kMinPauseDuration;
   if ((window_packet_count_ += packet_count) < kWindowPacketCount) {
@@ -105,8 +105,8 @@ void SenderLimits::finish_batch(size_t packet_count) {
     return;
   }
   if (measured_time_ > Duration{} &&
-      (usage >= kHighWatermark || last_sent_time_ > context_.now - kLimitDuration)) {
-    last_sent_time_ = context_.now;
+      (usage >= kHighWatermark || last_sent_time_ > time_.now - kLimitDuration)) {
+    last_sent_time_ = time_.now;
     send_limits();
   }
   decay_measurement();
@@ -154,9 +154,9 @@ void SenderLimits::send_limits() {
 
 void SenderLimits::on_message(Peer& /*peer*/, const InboundPacket& packet,
                               const wire::ControlMessage& message) {
-  const protocol::Time now = context_.now;
+  const protocol::Time now = time_.now;
   if (message.payload.size() < kPayloadSize) {
-    ++context_.counters[kDropControlInvalid];
+    ++counters_[kDropControlInvalid];
     return;
   }
   // Frames follow a request only during its lease, so this is a replay.
@@ -177,12 +177,12 @@ void SenderLimits::on_message(Peer& /*peer*/, const InboundPacket& packet,
 
 bool SenderLimits::has_current_limit(wire::Ipv4Address peer, VmKey source) const {
   const auto entry = limits_.find({peer, source.vni, source.mac});
-  return entry != limits_.end() && context_.now - entry->second.received_at <= kLimitDuration;
+  return entry != limits_.end() && time_.now - entry->second.received_at <= kLimitDuration;
 }
 
 bool SenderLimits::check_limit(const Peer& peer, const Vm& source, wire::MacAddress address) {
-  context_.update_time();
-  const protocol::Time now = context_.now;
+  time_.update_time();
+  const protocol::Time now = time_.now;
   if (now - last_received_time_ > kLimitDuration) {
     limits_.clear();
   }
@@ -200,7 +200,7 @@ bool SenderLimits::check_limit(const Peer& peer, const Vm& source, wire::MacAddr
     --limit.token_count;
     return true;
   }
-  ++context_.counters[kDropOverload];
+  ++counters_[kDropOverload];
   if (source.port != nullptr) {
     ++source.port->counters[kVmSentDrops];
   }

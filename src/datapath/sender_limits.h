@@ -26,7 +26,8 @@ inline constexpr wire::MessageType kSenderLimit{23};
 
 class SenderLimits final : private MessageHandler {
  public:
-  SenderLimits(Context& context, Transmitter& transmitter, Uplink& uplink, ControlHandler& control);
+  SenderLimits(EngineTime& time, Counters& counters, Transmitter& transmitter, Uplink& uplink,
+               ControlHandler& control);
 
   void on_lease_request(wire::Ipv4Address host, const wire::ControlMessage& request);
   /// True if count_frame() must be called for each tenant packet.
@@ -69,7 +70,8 @@ class SenderLimits final : private MessageHandler {
   void send_limits();
   void decay_measurement();
 
-  Context& context_;
+  EngineTime& time_;
+  Counters& counters_;
   Transmitter& transmitter_;
   Uplink& uplink_;
   /// The next limit for each worker that has requested a lease, without its payload.

@@ -21,9 +21,14 @@ constexpr protocol::Duration kExpiryPollInterval = 100ms;
 
 }  // namespace
 
-GatewaySources::GatewaySources(Context& context, Tables& tables, Moves& moves,
-                               protocol::RevisionCheck& check, ReleaseHandler on_release)
-    : context_(context),
+GatewaySources::GatewaySources(const EngineTime& time, const EngineConfig& config,
+                               Counters& counters, HoldPool& hold_pool, Tables& tables,
+                               Moves& moves, protocol::RevisionCheck& check,
+                               ReleaseHandler on_release)
+    : time_(time),
+      config_(config),
+      counters_(counters),
+      hold_pool_(hold_pool),
       tables_(tables),
       moves_(moves),
       check_(check),
@@ -34,7 +39,7 @@ GatewaySources::GatewaySources(Context& context, Tables& tables, Moves& moves,
 GatewaySources::~GatewaySources() {
   for (auto& [vni, sources] : networks_) {
     for (auto& [mac, source] : sources) {
-      context_.hold_pool.clear(source.queue, kDropUnknownSource);
+      hold_pool_.clear(source.queue, kDropUnknownSource);
     }
   }
 }
@@ -49,7 +54,7 @@ GatewaySources::Source* GatewaySources::find_source(VmKey address) {
 }
 
 void GatewaySources::erase_idle_sources(Sources& sources) {
-  const protocol::Time now = context_.now;
+  const protocol::Time now = time_.now;
   const bool is_full = sources.size() >= kMaxSourceCount;
   protocol::Time& last_pass_at = is_full ? sources.evicted_at : erased_at_;
   if (now - (is_full ? kEvictionInterval : kAnswerLifetime) < last_pass_at) {
@@ -70,11 +75,11 @@ protocol::Time GatewaySources::get_answer_expiry(const Source& source) const {
 
 bool GatewaySources::needs_answer(const Source& source) const {
   return source.used_at + kAnswerLifetime / 2 > get_answer_expiry(source) &&
-         context_.now - source.used_at < kMaxHoldTime;
+         time_.now - source.used_at < kMaxHoldTime;
 }
 
 GatewaySources::Verdict GatewaySources::check_source(const Peer& sender, VmKey address) {
-  const protocol::Time now = context_.now;
+  const protocol::Time now = time_.now;
   Sources& sources = networks_[address.vni];
   if (!sources.contains(address.mac)) {
     erase_idle_sources(sources);
@@ -119,17 +124,17 @@ HoldQueue* GatewaySources::find_blocking_queue(const Peer& sender, VmKey address
 }
 
 void GatewaySources::hold_frame(HoldQueue& queue, const Vm& destination, wire::Bytes frame) {
-  ++context_.counters[kHeld];
-  HoldPool& pool = context_.hold_pool;
+  ++counters_[kHeld];
+  HoldPool& pool = hold_pool_;
   const ValidatedFrame validated = ValidatedFrame::from_bytes(frame);
   // The encapsulation only identifies `destination`.
   pool.push(queue, pool.allocate(validated, destination.encapsulation,
-                                 {destination.key.vni, validated.source}, context_.now));
+                                 {destination.key.vni, validated.source}, time_.now));
 }
 
 void GatewaySources::block_source(Source& source) {
   // The lease and a packet's lifetime.
-  source.blocked_until = context_.now + protocol::kFormatCloseDelay;
+  source.blocked_until = time_.now + protocol::kFormatCloseDelay;
   source.unwitnessed_since = kNever;
 }
 
@@ -140,7 +145,7 @@ void GatewaySources::revoke_confirmation(const schema::TakenAddress& address) {
     }
     source.unwitnessed_since = kNever;
     if (!source.queue.empty()) {
-      source.unwitnessed_since = context_.now;
+      source.unwitnessed_since = time_.now;
     }
   };
   if (address.mac() == 0) {
@@ -169,7 +174,7 @@ void GatewaySources::on_vm_changing(const Vm& vm) {
 }
 
 void GatewaySources::follow_tables() {
-  check_.set_tables(tables_.get_witness_list(), context_.config.address, tables_.get_revision());
+  check_.set_tables(tables_.get_witness_list(), config_.address, tables_.get_revision());
   for (auto entry = networks_.begin(); entry != networks_.end();) {
     auto& [vni, sources] = *entry;
     const Network* network = tables_.find_network(vni);
@@ -193,7 +198,7 @@ void GatewaySources::follow_tables() {
 void GatewaySources::on_location_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply) {
   Source* source = find_source({reply.vni(), reply.vm().mac()});
   const protocol::Time request_time{protocol::Duration(reply.location_reply().nonce())};
-  if (source == nullptr || source->host != sender || request_time > context_.now ||
+  if (source == nullptr || source->host != sender || request_time > time_.now ||
       request_time <= source->answered_at) {
     return;
   }
@@ -205,7 +210,7 @@ void GatewaySources::on_location_reply(wire::Ipv4Address sender, const wire::Mov
 }
 
 void GatewaySources::release_frames(Source& source, protocol::Time end_time) {
-  HoldPool& pool = context_.hold_pool;
+  HoldPool& pool = hold_pool_;
   while (!source.queue.empty()) {
     const protocol::Time enqueued_at = source.queue.front()->enqueued_at;
     const bool needs_confirmation = enqueued_at <= source.used_at;
@@ -220,7 +225,7 @@ void GatewaySources::release_frames(Source& source, protocol::Time end_time) {
 }
 
 bool GatewaySources::advance_source(VmKey address, Source& source) {
-  const protocol::Time now = context_.now;
+  const protocol::Time now = time_.now;
   const bool is_managed = uses_routes(tables_.find_peer(source.host));
   if (source.unwitnessed_since <=
       (is_managed ? check_.get_confirmed_at() : check_.get_controller_confirmed_at())) {
@@ -231,8 +236,8 @@ bool GatewaySources::advance_source(VmKey address, Source& source) {
   const bool is_blocked = now < source.blocked_until;
   while (is_blocked && !source.queue.empty() &&
          source.queue.front()->enqueued_at <= source.used_at) {
-    context_.hold_pool.free(context_.hold_pool.pop(source.queue));
-    ++context_.counters[kDropUnknownSource];
+    hold_pool_.free(hold_pool_.pop(source.queue));
+    ++counters_[kDropUnknownSource];
   }
   release_frames(
       source, source.unwitnessed_since == kDistantPast ? get_answer_expiry(source) : kDistantPast);
@@ -250,12 +255,12 @@ bool GatewaySources::advance_source(VmKey address, Source& source) {
   return !source.queue.empty();
 }
 
-void GatewaySources::schedule_pass() { deadline_ = std::min(deadline_, context_.now); }
+void GatewaySources::schedule_pass() { deadline_ = std::min(deadline_, time_.now); }
 
 void GatewaySources::run_timers() {
   deadline_ = kNever;
   seen_confirmation_times_ = get_confirmation_times();
-  next_pass_at_ = context_.now + kPassTimePerSource * pending_addresses_.size();
+  next_pass_at_ = time_.now + kPassTimePerSource * pending_addresses_.size();
   std::erase_if(pending_addresses_, [&](VmKey address) {
     Source* source = find_source(address);
     return source == nullptr || !advance_source(address, *source);
@@ -284,11 +289,11 @@ void GatewaySources::restore(const state::Engine& saved) {
     const VmKey address = {saved_source.address().vni(), saved_source.address().mac()};
     Source& source = networks_[address.vni][address.mac];
     source.host = saved_source.host();
-    source.used_at = context_.now;
+    source.used_at = time_.now;
     source.unwitnessed_since = saved_source.is_witnessed() ? kDistantPast : kNever;
     source.blocked_until = protocol::read_time(saved_source.blocked_until());
     if (saved_source.is_witnessed() && !uses_routes(tables_.find_peer(source.host))) {
-      check_.extend_polling(context_.now + kIdleTimeout);
+      check_.extend_polling(time_.now + kIdleTimeout);
     }
     protocol::check_state(saved_source.frames_size() == saved_source.destinations_size(),
                           "number of a gateway's frames");

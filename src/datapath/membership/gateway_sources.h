@@ -24,7 +24,8 @@ class GatewaySources {
     HoldQueue* queue = nullptr;
   };
 
-  GatewaySources(Context& context, Tables& tables, Moves& moves, protocol::RevisionCheck& check,
+  GatewaySources(const EngineTime& time, const EngineConfig& config, Counters& counters,
+                 HoldPool& hold_pool, Tables& tables, Moves& moves, protocol::RevisionCheck& check,
                  ReleaseHandler on_release);
   ~GatewaySources();
 
@@ -89,7 +90,10 @@ class GatewaySources {
   void release_frames(Source& source, protocol::Time end_time);
   void schedule_pass();
 
-  Context& context_;
+  const EngineTime& time_;
+  const EngineConfig& config_;
+  Counters& counters_;
+  HoldPool& hold_pool_;
   Tables& tables_;
   Moves& moves_;
   protocol::RevisionCheck& check_;

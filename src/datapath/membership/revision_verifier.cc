@@ -63,8 +63,9 @@ RevisionVerifier& Engine::get_witnesses() {
   return implementation_->pipeline.control.get_witnesses();
 }
 
-RevisionVerifier::RevisionVerifier(Context& context, Tables& tables, ControlHandler& control)
-    : context_(context), tables_(tables) {
+RevisionVerifier::RevisionVerifier(const EngineTime& time, const EngineConfig& config,
+                                   Tables& tables, ControlHandler& control)
+    : time_(time), config_(config), tables_(tables) {
   control.register_handler(protocol::kWitnessRequest, MessageRole::kRequest, *this);
   control.register_handler(protocol::kWitnessReply, MessageRole::kReply, *this);
 }
@@ -84,11 +85,11 @@ bool RevisionVerifier::admit_message(Peer& peer, const wire::ControlMessage& mes
   const bool is_blocked = watch_->is_blocked(address);
   if (watch_->is_witness(address)) {
     if (is_blocked) {
-      watch_->advance_retry_deadline(context_.now);
+      watch_->advance_retry_deadline(time_.now);
     }
     return !is_blocked;
   }
-  if (const auto attempt = watch_->start_peer_attempt(address, context_.now)) {
+  if (const auto attempt = watch_->start_peer_attempt(address, time_.now)) {
     send_request(peer, *attempt);
   }
   return !is_blocked;
@@ -97,23 +98,21 @@ bool RevisionVerifier::admit_message(Peer& peer, const wire::ControlMessage& mes
 void RevisionVerifier::send_request(Peer& peer, unsigned attempt) {
   std::vector<uint8_t> payload;
   if (watch_) {
-    protocol::TableSummary summary =
-        summarize_tables(tables_, context_.config.address, peer.get_address());
+    protocol::TableSummary summary = summarize_tables(tables_, config_.address, peer.get_address());
     summary.is_for_witness = watch_->is_witness(peer.get_address());
     payload = protocol::encode_table_summary(summary);
   }
-  peer.send_message(protocol::kWitnessRequest, std::move(payload), context_.now, attempt);
+  peer.send_message(protocol::kWitnessRequest, std::move(payload), time_.now, attempt);
 }
 
 void RevisionVerifier::send_requests() {
   if (check_ != nullptr) {
-    ask_witnesses(check_->get_pending_witnesses(), check_->advance_time(context_.now));
+    ask_witnesses(check_->get_pending_witnesses(), check_->advance_time(time_.now));
   } else if (watch_) {
-    ask_witnesses(watch_->get_pending_witnesses(), watch_->advance_time(context_.now));
+    ask_witnesses(watch_->get_pending_witnesses(), watch_->advance_time(time_.now));
   }
-  ask_witnesses(revision_check_.get_pending_witnesses(),
-                revision_check_.advance_time(context_.now));
-  if (const std::optional<unsigned> attempt = revision_check_.start_poll(context_.now)) {
+  ask_witnesses(revision_check_.get_pending_witnesses(), revision_check_.advance_time(time_.now));
+  if (const std::optional<unsigned> attempt = revision_check_.start_poll(time_.now)) {
     for (const wire::Ipv4Address address : revision_check_.get_witnesses()) {
       if (Peer* peer = tables_.find_peer(address); peer != nullptr && !peer->is_unmanaged()) {
         send_request(*peer, *attempt);
@@ -138,12 +137,12 @@ std::vector<uint8_t> RevisionVerifier::make_answer(wire::Ipv4Address requester,
                                                    wire::Bytes request_payload) const {
   uint64_t revision = protocol::find_required_revision(tables_.get_witness_list(), requester);
   const bool is_provisional =
-      context_.config.is_starting || (watch_ && !watch_->get_pending_witnesses().empty());
+      config_.is_starting || (watch_ && !watch_->get_pending_witnesses().empty());
   uint8_t flags = is_provisional ? protocol::kProvisionalAnswer : 0;
   const auto summary = protocol::decode_table_summary(request_payload);
   if (summary && summary->revision < tables_.get_revision()) {
     const bool is_equal =
-        summary->digest == summarize_tables(tables_, requester, context_.config.address).digest;
+        summary->digest == summarize_tables(tables_, requester, config_.address).digest;
     if (!is_equal && (!summary->is_for_witness || revision == protocol::kUnknownRevision)) {
       revision = std::max(revision, summary->revision + 1);
     }
@@ -165,10 +164,10 @@ void RevisionVerifier::on_message(Peer& peer, const InboundPacket& /*packet*/,
     return;
   }
   const uint64_t revision = protocol::decode_witness_reply(message.payload);
-  revision_check_.on_answer(address, revision, context_.now);
+  revision_check_.on_answer(address, revision, time_.now);
   revision_check_.on_taken_addresses(address, protocol::decode_taken_addresses(message.payload));
   if (check_ != nullptr) {
-    check_->on_answer(address, revision, context_.now);
+    check_->on_answer(address, revision, time_.now);
   } else if (watch_ && watch_->on_answer(address, revision,
                                          protocol::decode_witness_flags(message.payload))) {
     // A block stops no frame under a lease that was granted before.

@@ -16,7 +16,8 @@ class RevisionVerifier final : private MessageHandler {
   using RevisionConflictHandler =
       std::function<void(const protocol::WitnessCheck::RevisionConflict&)>;
 
-  RevisionVerifier(Context& context, Tables& tables, ControlHandler& control);
+  RevisionVerifier(const EngineTime& time, const EngineConfig& config, Tables& tables,
+                   ControlHandler& control);
 
   /// `check` must outlive the engine's last call.
   void start_check(protocol::WitnessCheck& check) { check_ = &check; }
@@ -41,7 +42,8 @@ class RevisionVerifier final : private MessageHandler {
   void on_message(Peer& peer, const InboundPacket& packet,
                   const wire::ControlMessage& message) override;
 
-  Context& context_;
+  const EngineTime& time_;
+  const EngineConfig& config_;
   Tables& tables_;
   protocol::WitnessCheck* check_ = nullptr;
   std::optional<protocol::WitnessWatch> watch_;
