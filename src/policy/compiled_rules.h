@@ -133,28 +133,28 @@ OVERLAY_POLICY_STEP void add_tag_rules(const RulesView& rules, uint32_t tag,
   }
 }
 
-OVERLAY_POLICY_STEP uint32_t find_class_node(const RulesView& rules, uint32_t service_class) {
-  return rules.get_value<ServiceNode>(sizeof(RulesHeader) + service_class * sizeof(ServiceNode));
+/// Returns the leaf for `port` of `service_class`, without reading the tree's last level.
+OVERLAY_POLICY_STEP const ServiceNode& find_leaf(const RulesView& rules, uint32_t service_class,
+                                                 uint16_t port) {
+  uint32_t offset = sizeof(RulesHeader) + service_class * sizeof(ServiceNode);
+  if (const uint32_t root = rules.get_value<ServiceNode>(offset); root < kLeafFlag) {
+    offset = root * kPageSize + (port >> kLowPortBitCount) * sizeof(ServiceNode);
+    const uint32_t node = rules.get_value<ServiceNode>(offset);
+    // A branch on the port would be unpredictable.
+    offset = select_by_mask(
+        get_zero_mask(node & kLeafFlag),
+        node * kPageSize + port % (1U << kLowPortBitCount) * sizeof(ServiceNode), offset);
+  }
+  return rules.get_value<ServiceNode>(offset);
 }
 
-/// `node` is from find_class_node().
-OVERLAY_POLICY_STEP const RuleSet& find_port_rules(const RulesView& rules, uint32_t node,
-                                                   uint16_t port) {
-  if (node < kLeafFlag) {
-    const uint32_t upper_offset =
-        node * kPageSize + (port >> kLowPortBitCount) * sizeof(ServiceNode);
-    node = rules.get_value<ServiceNode>(upper_offset);
-    // A leaf is read again, because a branch on the port would be unpredictable.
-    node = rules.get_value<ServiceNode>(select_by_mask(
-        get_zero_mask(node & kLeafFlag),
-        node * kPageSize + port % (1U << kLowPortBitCount) * sizeof(ServiceNode), upper_offset));
-  }
+OVERLAY_POLICY_STEP const RuleSet& get_leaf_rules(const RulesView& rules, uint32_t leaf) {
   return rules.get_value<RuleSet>(rules.get_header().rule_sets_offset +
-                                  (node - kLeafFlag) * sizeof(RuleSet));
+                                  (leaf - kLeafFlag) * sizeof(RuleSet));
 }
 
 OVERLAY_POLICY_STEP const RuleSet& find_service_rules(const RulesView& rules, Service service) {
-  return find_port_rules(rules, find_class_node(rules, service >> 16), service);
+  return get_leaf_rules(rules, find_leaf(rules, service >> 16, service));
 }
 
 /// Returns the verdict of the first rule that is in all three sets. It has no branch.

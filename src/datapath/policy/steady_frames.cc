@@ -37,6 +37,13 @@ const policy::ConnectionEntry* prefetch_bucket(const policy::ConnectionTable& ta
   return bucket;
 }
 
+const policy::ServiceNode* prefetch_leaf(const policy::RulesView& view, uint8_t protocol,
+                                         uint16_t port) {
+  const policy::ServiceNode* leaf = &find_leaf(view, protocol, port);
+  common::prefetch_line(leaf);
+  return leaf;
+}
+
 [[gnu::target("avx2")]] __m256i load_rules(const uint64_t* words) {
   return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(words));
 }
@@ -62,11 +69,10 @@ const policy::ConnectionEntry* prefetch_bucket(const policy::ConnectionTable& ta
     const PortRules& rules, std::span<const ValidatedFrame> frames, policy::Ticks now) {
   const policy::RulesView view = rules.network->policy.get_view();
   std::array<SteadyPacket, kBatchSize> packets;
-  std::array<const policy::RuleSet*, kBatchSize> service_rules;
+  std::array<const policy::ServiceNode*, kBatchSize> leaves;
   for (size_t index = 0; index < frames.size(); ++index) {
     const SteadyPacket packet = packets[index] = parse_steady_frame(frames[index].bytes);
-    service_rules[index] = &find_port_rules(view, find_class_node(view, packet.get_protocol()),
-                                            packet.get_destination_port());
+    leaves[index] = prefetch_leaf(view, packet.get_protocol(), packet.get_destination_port());
   }
   static_assert(kBatchSize <= 64);
   uint64_t lookup_mask = 0;
@@ -74,7 +80,8 @@ const policy::ConnectionEntry* prefetch_bucket(const policy::ConnectionTable& ta
   for (size_t index = frames.size(); index-- != 0;) {
     lookup_mask =
         lookup_mask * 2 +
-        (may_open(view.get_header(), source_rules & load_rules(service_rules[index]->data())) |
+        (may_open(view.get_header(),
+                  source_rules & load_rules(get_leaf_rules(view, *leaves[index]).data())) |
          (packets[index].is_valid() ? 0 : 1));
   }
   std::array<const policy::ConnectionEntry*, kBatchSize> buckets;
@@ -96,13 +103,14 @@ const policy::ConnectionEntry* prefetch_bucket(const policy::ConnectionTable& ta
 [[gnu::target("avx2,bmi,bmi2"), gnu::flatten]] void judge_batch(std::span<DecodedPacket> batch,
                                                                 policy::Ticks now) {
   struct Frame {
+    /// The rules that match the packet that this one would answer.
+    __m256i opening_rules;
     SteadyPacket packet;
-    const policy::RuleSet* service_rules;
-    const policy::RuleSet* reverse_service_rules;
+    const policy::ServiceNode* leaf;
+    const policy::ServiceNode* reverse_leaf;
     const PortRules* rules;
     DecodedPacket* decoded;
     const policy::ConnectionEntry* bucket;
-    uint16_t opening_rule;
   };
   std::array<Frame, kBatchSize> frames;
   Frame* end = frames.data();
@@ -116,10 +124,9 @@ const policy::ConnectionEntry* prefetch_bucket(const policy::ConnectionTable& ta
       continue;
     }
     const policy::RulesView view = port->rules.network->policy.get_view();
-    const uint32_t node = find_class_node(view, packet.get_protocol());
     end->packet = packet;
-    end->service_rules = &find_port_rules(view, node, packet.get_destination_port());
-    end->reverse_service_rules = &find_port_rules(view, node, packet.get_source_port());
+    end->leaf = prefetch_leaf(view, packet.get_protocol(), packet.get_destination_port());
+    end->reverse_leaf = prefetch_leaf(view, packet.get_protocol(), packet.get_source_port());
     end->rules = &port->rules;
     end++->decoded = &decoded;
   }
@@ -129,21 +136,21 @@ const policy::ConnectionEntry* prefetch_bucket(const policy::ConnectionTable& ta
     const PortRules& rules = *frame.rules;
     EnforcedNetwork& network = *rules.network;
     DecodedPacket& decoded = *frame.decoded;
+    const policy::RulesView view = network.policy.get_view();
     const policy::EndpointRules& peer =
         network.match_sender(decoded.source->tags, decoded.header.tags);
     const uint16_t allowing_rule = select_allowing_rule(
         network, load_rules(peer.as_source) & load_rules(rules.endpoint.as_destination) &
-                     load_rules(frame.service_rules->data()));
-    const __m256i reverse_rules =
-        load_rules(rules.endpoint.as_source) & load_rules(frame.reverse_service_rules->data());
+                     load_rules(get_leaf_rules(view, *frame.leaf).data()));
+    const __m256i reverse_rules = load_rules(rules.endpoint.as_source) &
+                                  load_rules(get_leaf_rules(view, *frame.reverse_leaf).data());
     decoded.allowing_rule = allowing_rule;
-    frame.opening_rule =
-        select_allowing_rule(network, reverse_rules & load_rules(peer.as_destination));
+    frame.opening_rules = reverse_rules & load_rules(peer.as_destination);
     lookups[lookup_count] = &frame;
     lookup_count += static_cast<uint32_t>(rules.is_tracked) &
                     (static_cast<uint32_t>(allowing_rule == kUnjudged) |
                      (static_cast<uint32_t>(frame.packet.get_protocol() != wire::kProtocolTcp) &
-                      may_open(network.policy.get_header(), reverse_rules)));
+                      may_open(view.get_header(), reverse_rules)));
   }
   for (Frame* frame : std::span(lookups).first(lookup_count)) {
     frame->bucket = prefetch_bucket(*frame->rules->connections, frame->packet.get_receiver_key());
@@ -151,10 +158,12 @@ const policy::ConnectionEntry* prefetch_bucket(const policy::ConnectionTable& ta
   for (const Frame* frame : std::span(lookups).first(lookup_count)) {
     uint16_t& allowing_rule = frame->decoded->allowing_rule;
     const bool is_allowed = allowing_rule != kUnjudged;
-    allowing_rule = is_entry_current(frame->bucket, frame->packet.get_receiver_key(),
-                                     policy::get_receiver_phases(is_allowed), now)
-                        ? (is_allowed ? allowing_rule : frame->opening_rule)
-                        : kUnjudged;
+    allowing_rule =
+        is_entry_current(frame->bucket, frame->packet.get_receiver_key(),
+                         policy::get_receiver_phases(is_allowed), now)
+            ? (is_allowed ? allowing_rule
+                          : select_allowing_rule(*frame->rules->network, frame->opening_rules))
+            : kUnjudged;
   }
 }
 
