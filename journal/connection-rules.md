@@ -51,6 +51,25 @@ The first version learned a connection only from its opener. A download then sta
 | Turn the denied segment into a keep-alive probe in the classifier | `bpf_skb_change_tail` refuses packets with the encapsulation flag, and it would be written twice. Not built |
 | Admit for 1 to 2 s, and then let overlayd send the probe | Chosen. Busy connections lose nothing, and idle ones wait for at most a second and a retransmission |
 
+### The end of an audit
+
+An audit delivers a denied datagram, so the host recorded its flow as the peer's. Otherwise the VM's answer would open a flow that outlasts the audit. But the same two packets are also
+the reply and the next request of a flow that is older than the table, whose replies were then denied for 5 minutes after the audit.
+
+| Option | Why not, or why |
+|---|---|
+| Take the lower port, or the one that a rule names, for the server's | A guess, and wrong for rules without ports |
+| A shorter timeout | It only shortens the loss |
+| A phase of its own, which the VM's first datagram after the audit turns into an open flow | Chosen. That datagram is one with which the rules let the VM open a flow |
+
+The cost: if the peer did open the flow, and the VM may send to the peer's port, an answer after the audit keeps the flow open. Before, that took 5 minutes.
+
+## The bits for pairs of local guests
+
+`SteeringSlot::denied_sources` was the third evaluator, and it stays. The programs of 0.4.0 read it while they run during a handover in either direction, and its removal would change
+the layout of a map that both releases share. It is also the verdict while a network's compiled rules cannot be stored. One flag for each port could serve that case by denying everything, but
+would drop the frames that the rules allow. It can go with the support for 0.4.0.
+
 ## The verifier
 
 - Linux 6.1 refused the first version that landed ("back-edge"): clang had made a loop's back edge a fall-through. It had been loaded only on 7.3. All loops are now unrolled.
@@ -77,9 +96,47 @@ In the classifier, the rules' functions had about 3.3% of all samples, half of w
 The first benchmark was wrong. Its mirror swapped each frame's IP addresses and ports, so the host no longer recognized its delivered frames, and spent two thirds of
 its time searching for them, with and without rules. The ratio of 0.90 that it gave for vhost-user meant nothing. The guests now send both directions.
 
+## The shortcut
+
+With those changes a vhost-user host had 0.44 to 0.61 of its rate without rules. The plan was a verdict cache for each worker.
+
+| Option | Why not, or why |
+|---|---|
+| A cache of verdicts by flow, valid for one tick | Not built. 50,000 flows have 200,000 keys, by direction and by role. With Zipf's distribution, 32,768 entries would hit an estimated 75%. Each probe would miss the processor's cache as the table does, and each change of a tag, a rule or a phase would have to reach it |
+| Evaluate everything each time, but only read, and without unpredictable branches | Chosen. Nothing can be stale, and the cost does not depend on a hit rate |
+
+The shares are of `perf record` in `rules-vhost-64` and `rules-adopted-64`, two runs each, on an Intel Xeon with Linux 7.3 at a load average of 50 to 110. It has no cycle counter.
+Each row includes those above it.
+
+| Change in overlayd | Share of the worker's samples |
+|---|---|
+| Before | 37.4%, 37.6% |
+| Steady packets in three passes over a batch, without a branch on the ports. One parse instead of two, and a cache of tag lists | 22.9%, 22.9% |
+| A rule set is one AVX2 register, and the port tree has a pass of its own | 20.7%, 18.7%, and later 19.3%, 19.2% |
+| The tree's leaves are prefetched, and a reply's rule is selected only if the frame needs an entry | 18.6%, 18.0% |
+
+| Change in the classifier | Share of the kernel's samples |
+|---|---|
+| Before, without `bpf_skb_load_bytes` | 6.4%, 6.2% |
+| One function for each direction, with direct access to the packet | 5.5%, 5.8% |
+| At most 4 tags, which are compared with branches | 5.3%, 5.2% |
+
+The guess for the classifier was a gain of 40%, from about twelve calls fewer. It gained a sixth. The calls were not the cost: between two frames the kernel's own path evicts the
+first-level cache, so each of about ten dependent loads waits, and BPF has neither batches nor a prefetch. The one load from the connection table has a fifth of the samples.
+
+The verifier checks 240,000 and 207,000 instructions on 6.1, and 148,000 and 107,000 on 6.12, which is as before.
+
+### The roofline
+
+A vhost-user worker without rules needs 100 to 145 ns for a frame on the idle machine, so 0.85 leaves the rules 18 to 25 ns. Half of the frames need one line of a 2 MiB table in 4 KiB pages.
+Prefetching hides that line's latency but not its page walk, which blocks the prefetch instruction for a tenth of the rules' samples. The rest is roughly 250 instructions for a received
+frame and 120 for a sent one, by the disassembly. At 3 instructions a cycle and 3 GHz, that is 20 ns on average. So the goal is at the limit of this design.
+
+An adopted host needs 3 to 4 us of CPU time for a frame, most of it in the TAP devices and the guests' system calls. Twice the rate of iptables depends on that path and not on the rules:
+without any rules the first measurement would have given 1.44 / 0.81 = 1.8.
+
 ## Next steps
 
-- The vhost-user goal needs fewer instructions, not fewer cache misses. A cache in each worker could remember, for one tick of the table's clock, the verdict on a
-  flow's plain packets and that its entry is fresh. A SYN, a FIN, a reset or a fragment would bypass it, and a change of rules or tags would clear it. The estimate is a share of about 20%. It was not built.
-- Smaller steps: pass the packet that the first pass has parsed to `admit_frame`, and keep each VM's rule sets with its tags.
+- Eight frames at once with gathers, or a table of verdicts by leaf for each pair of tag lists, would remove about a third of the remaining instructions.
+- Tables in huge pages would remove the page walks. Shared memory has none by default.
 - Tables have one size. A VM with few connections still takes 2.1 MiB.

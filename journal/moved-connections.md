@@ -28,6 +28,20 @@ Treating this as a live move fails, because the old port is gone and nobody answ
 So the controller only writes the old host into the VM's entry, from a list of the latest 2,048 removals, and the new host pulls with the same reader and writer.
 Nothing waits for that pull: such a VM has been cut off since it arrived, and one more round trip is within that outage.
 
+That first version took any VM with the same VNI and MAC address for the one that had left, so a new VM with a deleted one's addresses got its replies.
+
+| Option | Verdict |
+|---|---|
+| Inherit only if both ports existed at once | Reports can arrive in either order, so that proves nothing |
+| Never inherit across a removal | TCP resumes by probes, but a UDP client that only waits loses its flow in every such migration |
+| Compare the hypervisor's UUID of the guest | Chosen. libvirt and Incus keep it in a migration. Without one, nothing is inherited. Proxmox reuses its numbers at once, and announces its migrations anyway |
+
+The test then showed the same leak on one host. If a guest replaces another between two reports, the entry is never removed, and kept its table. The controller now
+removes and adds it. The old table still applies from the new port's start until then.
+
+The first fix stored the UUID only when the VM was added, and made it part of the table's identity. Its test failed in 2 of 8 runs on a loaded machine, because a port can be reported before its
+domain. A UUID that becomes known later must be stored too, and must not empty the table.
+
 ## What the whole cutover showed
 
 `iperf3 --reverse`, started under kernel VXLAN, stalled for good at the take-over. The client only acknowledges, so no packet of the opener ever came. The test's other

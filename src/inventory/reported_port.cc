@@ -73,6 +73,10 @@ schema::Vm apply_reported_port(schema::Vm vm, const schema::Network& network,
   }
   if (vm.is_reported()) {
     set_reported_tags(network, port, vm);
+    // A port can be reported before its domain. Only a stateful network needs a change for that.
+    if (port.guest_id() != 0 && (vm.guest_id() != 0 || network.stateful())) {
+      vm.set_guest_id(port.guest_id());
+    }
   }
   return vm;
 }

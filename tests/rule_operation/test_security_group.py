@@ -1,6 +1,5 @@
 """An operator replaces a security group: web may reach db on a few ports, and nothing else."""
 
-import contextlib
 import json
 import re
 import select
@@ -12,8 +11,8 @@ import urllib.request
 
 
 from harness import LinuxGuest, TcpStream, poll_until, wait_until
-from scripted_cloud import (create_reporting_hosts, get_error, remove_domain, wait_for_vm,
-                            write_domain)
+from scripted_cloud import (create_reporting_hosts, get_error, remove_domain, wait_for_refusal,
+                            wait_for_vm, write_domain)
 from test_moves import migrate_domain
 
 IPERF_PORT, HTTP_PORT, STREAM_PORT, IDLE_PORT, DENIED_PORT = 5201, 6000, 6001, 6002, 8080
@@ -295,16 +294,6 @@ def test_connections_follow_migrations_that_hosts_report(fleet):
     assert all(connection.push_message() for connection in connections)
 
 
-@contextlib.contextmanager
-def pause_agent(host):
-    """The agent then sees a new port together with its domain, as under libvirt."""
-    host.agent.send_signal(signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        host.agent.send_signal(signal.SIGCONT)
-
-
 def test_new_vm_with_the_addresses_of_a_deleted_one_inherits_no_flow(fleet):
     h1, h2, h3 = create_reporting_hosts(fleet, 3, adopted_count=3)
     db = LinuxGuest(h3)
@@ -331,30 +320,47 @@ def test_new_vm_with_the_addresses_of_a_deleted_one_inherits_no_flow(fleet):
             sender.sendto(b"x", (address, receiver.getsockname()[1]))
             return is_readable(receiver, 0.1)
 
+        while is_readable(receiver, 0):
+            receiver.recv(1)
         wait_until(is_delivered, f"a datagram reaches {address}")
 
-    def start_client(host, **options):
-        with pause_agent(host):
-            guest = LinuxGuest(host, **options)
-            write_domain(host, guest, tags="10")
-        wait_for_vm(fleet, guest.mac, host=host.name, tags=[10])
-        return guest
-
-    web = start_client(h1)
+    web = LinuxGuest(h1)
+    wait_for_vm(fleet, web.mac)
+    write_domain(h1, web, tags="10")
+    wait_for_vm(fleet, web.mac, tags=[10])
+    fleet.run_overlayctl("wait")
     server, client = bind_socket(db, 53), bind_socket(web, 40000)
     wait_for_datagram(client, server, db.ipv4)
-    with pause_agent(h2):
-        web.migrate_guest(h2, on_resumed=lambda: write_domain(h2, web, tags="10"))
+    wait_for_datagram(server, client, web.ipv4)
+    write_domain(h2, web, tags="10")
+    web.migrate_guest(h2, on_resumed=lambda: wait_for_refusal(h2, "still runs"))
     remove_domain(h1, web)
     wait_for_datagram(server, client, web.ipv4)
 
+    def count_additions():
+        return fleet.run_overlayctl("audit").stdout.count("added 1 VM")
+
+    def check_successor(guest, addition_count):
+        write_domain(h1, guest, tags="10")
+        wait_until(lambda: count_additions() > addition_count, "the new guest has been added")
+        wait_for_vm(fleet, guest.mac, tags=[10])
+        fleet.run_overlayctl("wait")
+        with bind_socket(guest, 40000) as client, bind_socket(guest, 7) as service:
+            wait_for_datagram(server, service, web.ipv4)
+            for _ in range(10):
+                server.sendto(b"x", (web.ipv4, 40000))
+                assert not is_readable(client, 0.1)
+            wait_for_datagram(client, server, db.ipv4)
+            wait_for_datagram(server, client, web.ipv4)
+
     client.close()
+    addition_count = count_additions()
     remove_domain(h2, web)
     web.delete_guest()
-    successor = start_client(h1, mac=web.mac, has_addresses=False)
+    successor = LinuxGuest(h1, mac=web.mac, has_addresses=False)
     successor.run_shell(f"ip address add {web.ipv4}/24 dev eth0")
-    client, service = bind_socket(successor, 40000), bind_socket(successor, 7)
-    wait_for_datagram(server, service, web.ipv4)
-    for _ in range(10):
-        server.sendto(b"x", (web.ipv4, 40000))
-        assert not is_readable(client, 0.1)
+    check_successor(successor, addition_count)
+
+    # Another UUID is all that the agent sees of a replacement between two of its reports.
+    successor.index = next(fleet.guest_indexes)
+    check_successor(successor, count_additions())

@@ -132,7 +132,10 @@ class PortPlanner {
   }
 
   Step update_vm(const schema::Vm& vm) const {
-    if (vm.is_reported() && port_.state() == schema::PORT_STATE_ABSENT) {
+    // A guest can replace another between two reports, and must not get its connections.
+    const bool has_other_guest = get_network().stateful() && vm.guest_id() != 0 &&
+                                 port_.guest_id() != 0 && vm.guest_id() != port_.guest_id();
+    if (vm.is_reported() && (port_.state() == schema::PORT_STATE_ABSENT || has_other_guest)) {
       schema::InventoryEdit edit;
       edit.set_remove_vm(vm.name());
       return inventory::plan_change(inventory_, edit, revision_);
