@@ -112,3 +112,12 @@ a live device's packets and excludes libvirt's ingress qdisc. So a hand-back onl
 | What a token is | A secret on a port without client certificates; a short-lived client certificate | The certificate. It is 1,400 characters long, but every connection stays mutual TLS, and no replica stores tokens |
 | Who signs a host's key | The operator's machine, which would have to be online; a second authority, which the existing `pathlen:0` forbids below the first; the controllers | The controllers, if the operator gives them `ca.key` |
 | Who runs `take-over` | New messages on the agent's stream; the same command with the host's certificate | The command. The operator API admits its four calls for that host, while an operator's request is pending |
+
+## The agent during an adoption
+
+One lock excluded the other commands and the agent for a whole take-over. In a large wave of 1,000 hosts that was 28 to 60 s without an acknowledgement, and moves timed out.
+Commands now exclude each other by binding an abstract socket, and take the agent's lock only for the owner change. A second lock on the namespace's inode was not possible,
+because `fcntl` needs a descriptor that is open for writing. From the owner change until the host is managed, nothing acknowledges a move for it.
+
+In the same wave, each changed host record made every agent dump 3,400 entries. Skipping those passes would leave entries wrong, because they depend on which hosts are managed.
+Such a pass now waits for 50 times the duration of the last one, or for the next periodic check. Neither change has been measured at that scale.

@@ -5,6 +5,7 @@
 #include <linux/if_link.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -64,12 +65,28 @@ void refuse_obsolete_classifier() {
   }
 }
 
+/// Excludes the other take-overs and hand-backs of this network namespace, to which the name of an
+/// abstract socket belongs.
+common::FileDescriptor acquire_command_lock() {
+  auto lock =
+      common::check_descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket");
+  const sockaddr_un address = {.sun_family = AF_UNIX, .sun_path = "\0overlay-adopt"};
+  int result = 0;
+  while ((result = bind(lock.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address)) <
+             0 &&
+         errno == EADDRINUSE) {
+    std::this_thread::sleep_for(kDevicePollInterval);
+  }
+  common::check_system_call(result, "exclude the other commands of the network namespace");
+  return lock;
+}
+
 class Adoption {
  public:
   Adoption(const HostView& view, const AdoptionOptions& options)
       : view_(view),
         options_(options),
-        lock_(acquire_host_lock(LOCK_EX)),
+        command_lock_(acquire_command_lock()),
         links_(netlink_.list_links()),
         steering_(Steering::find_classifier()) {
     refuse_obsolete_classifier();
@@ -131,11 +148,13 @@ class Adoption {
       if (!is_adopted) {
         mark_silent_ports(netlink_, view_, links_, networks_);
         wait_for_ports(daemon);
+        common::FileDescriptor entry_lock;
         // The kernel serves a port that has appeared meanwhile, and a VM that is new on
         // another host. overlayd applies no tables while it binds the ports.
         give_traffic_to_daemon(daemon.channel, make_change_options(), [&] {
           wait_for_ports(daemon);
           options_.wait_for_tables();
+          entry_lock = acquire_entry_lock();
         });
       }
     } catch (const std::runtime_error&) {
@@ -155,6 +174,7 @@ class Adoption {
   }
 
   std::optional<OwnerChangeResult> hand_back_host() {
+    common::FileDescriptor entry_lock = acquire_entry_lock();
     networks_ = read_usable_networks(netlink_, links_);
     std::vector<std::string> problems = list_hand_back_problems(view_, networks_);
     std::optional<fs::path> state_directory;
@@ -191,8 +211,7 @@ class Adoption {
     }
     synchronize_entries(netlink_, view_, /*is_forced=*/false);
     // Each program takes an RCU grace period, and the agent must follow the VMs meanwhile.
-    common::check_system_call(flock(lock_.get(), LOCK_SH),
-                              "share the lock of the network namespace");
+    entry_lock = {};
     Steering::remove_classifier(netlink_);
     // An overlayd that started before the record was removed has installed a new classifier.
     if (is_daemon_owner()) {
@@ -429,7 +448,7 @@ class Adoption {
 
   HostView view_;
   const AdoptionOptions& options_;
-  common::FileDescriptor lock_;
+  common::FileDescriptor command_lock_;
   Netlink netlink_;
   std::vector<Link> links_;
   std::vector<VxlanNetwork> networks_;
@@ -438,11 +457,11 @@ class Adoption {
 
 }  // namespace
 
-common::FileDescriptor acquire_host_lock(int operation) {
+common::FileDescriptor acquire_entry_lock(bool is_blocking) {
   // Every process of a network namespace opens the same inode, whatever its runtime directory.
   auto lock = common::check_descriptor(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC),
                                        "open the network namespace");
-  const int result = flock(lock.get(), operation);
+  const int result = flock(lock.get(), is_blocking ? LOCK_EX : LOCK_EX | LOCK_NB);
   if (result < 0 && errno == EWOULDBLOCK) {
     return {};
   }

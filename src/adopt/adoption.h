@@ -40,10 +40,10 @@ struct AdoptionOptions {
   std::function<void(uint16_t)> set_vxlan_port;
 };
 
-/// Locks this network namespace while the descriptor is open. `operation` is that of flock(2):
-/// LOCK_EX to change the owner, and LOCK_SH to write the kernel's forwarding entries. With LOCK_NB,
-/// the result is empty if the lock is not available.
-common::FileDescriptor acquire_host_lock(int operation);
+/// While the descriptor is open, no other process of this network namespace writes the kernel's
+/// forwarding entries or starts an owner change. Without `is_blocking`, the result is empty if
+/// another process has the lock.
+common::FileDescriptor acquire_entry_lock(bool is_blocking = true);
 
 /// True if the classifier gives the traffic to overlayd.
 bool is_daemon_owner();

@@ -21,6 +21,19 @@ namespace {
 /// Creating a guest's devices is a burst of changes, and each check lists all devices.
 constexpr auto kDeviceChangeDelay = std::chrono::milliseconds(100);
 
+/// A wave changes the records of hundreds of hosts, one at a time. No move waits for those, so
+/// their passes over the entries begin this many times the last pass's duration after it, or with
+/// the next check.
+constexpr int kHostPassPauseFactor = 50;
+
+bool has_only_other_hosts(const schema::ControllerMessage& message, const std::string& host_name) {
+  const schema::TableUpdate& update = message.tables();
+  return !message.has_resumption() && !update.is_snapshot() && update.networks().empty() &&
+         update.removed_networks().empty() && update.vms().empty() &&
+         update.removed_vms().empty() &&
+         std::ranges::count(update.hosts(), host_name, &schema::Host::name) == 0;
+}
+
 void set_revisions(schema::HostStatus& status, uint64_t revision) {
   status.set_applied_revision(revision);
   status.set_saved_revision(revision);
@@ -170,6 +183,10 @@ bool Agent::apply_events() {
       port_watch_->on_tables(message.tables());
     }
     update_tables(message);
+    pass_time_ =
+        std::min(pass_time_, are_tables_current_ && has_only_other_hosts(message, host_name_)
+                                 ? next_host_pass_time_
+                                 : Clock::now());
     has_changed = are_tables_current_ = true;
     close_status_.reset();
   }
@@ -344,9 +361,12 @@ void Agent::run_continuously(Clock::duration check_interval,
   check_time_ = Clock::now() + check_interval;
   std::string logged_error;
   while (true) {
-    wait_for_events(port_watch_ ? std::min(check_time_, port_watch_->get_deadline()) : check_time_,
+    constexpr Clock::time_point kNever = Clock::time_point::max();
+    wait_for_events(std::min({check_time_, are_tables_current_ ? pass_time_ : kNever,
+                              port_watch_ ? port_watch_->get_deadline() : kNever}),
                     /*follows_devices=*/true);
-    const bool have_tables_changed = apply_events();
+    apply_events();
+    const bool is_pass_due = are_tables_current_ && Clock::now() >= pass_time_;
     const bool have_links_changed = link_monitor_.consume_changes();
     const FdbChanges fdb_changes = fdb_monitor_.consume_changes();
     if (have_links_changed) {
@@ -364,10 +384,13 @@ void Agent::run_continuously(Clock::duration check_interval,
       update_ports();
     }
     if (are_tables_current_ &&
-        (have_tables_changed || is_check_due || fdb_changes.includes_any_mac(watched_macs_))) {
+        (is_pass_due || is_check_due || fdb_changes.includes_any_mac(watched_macs_))) {
+      const Clock::time_point start_time = Clock::now();
       if (!update_entries() && !port_watch_) {
         return;
       }
+      pass_time_ = kNever;
+      next_host_pass_time_ = Clock::now() + kHostPassPauseFactor * (Clock::now() - start_time);
       if (on_first_tables) {
         std::exchange(on_first_tables, nullptr)();
       }
@@ -381,7 +404,7 @@ void Agent::run_continuously(Clock::duration check_interval,
       return;
     }
     if (are_tables_current_) {
-      send_status(/*is_forced=*/have_tables_changed);
+      send_status(/*is_forced=*/is_pass_due);
     }
     const bool has_failed = close_status_ && close_status_->error_code() != grpc::CANCELLED;
     const std::string& error = has_failed ? close_status_->error_message() : sent_status_.error();

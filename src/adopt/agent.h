@@ -68,6 +68,10 @@ class Agent {
   FdbMonitor fdb_monitor_;
   std::optional<PortWatch> port_watch_;
   Clock::time_point check_time_;
+  /// When the entries are to follow `tables_`. time_point::max() if they have.
+  Clock::time_point pass_time_ = Clock::time_point::max();
+  /// The earliest pass for an update that has only the records of other hosts.
+  Clock::time_point next_host_pass_time_;
 
   /// A network without a name is one for which the host has a device but no VM.
   daemon::TableSet tables_;

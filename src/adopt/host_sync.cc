@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 
 #include "adopt/adoption.h"
 #include "adopt/preconditions.h"
@@ -59,8 +58,7 @@ SyncResult inspect_moves(const HostView& view, std::span<const VxlanNetwork> net
 }  // namespace
 
 std::optional<SyncResult> HostSync::apply_view(const HostView& view) {
-  const common::FileDescriptor lock =
-      acquire_host_lock(options_.waits_for_lock ? LOCK_SH : LOCK_SH | LOCK_NB);
+  const common::FileDescriptor lock = acquire_entry_lock(options_.waits_for_lock);
   if (!lock) {
     return SyncResult{.is_postponed = true};
   }

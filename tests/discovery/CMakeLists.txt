@@ -10,7 +10,8 @@ add_fleet_tests(discovery test_without_libvirt.py
   test_first_frames_of_a_new_guest_wait_for_a_late_report
   test_guest_that_is_unidentified_at_the_take_over_loses_no_frame
   test_proxmox_guest_is_reachable_before_its_old_port_is_gone)
-add_fleet_tests(discovery test_declared_inventory.py)
+add_fleet_tests(discovery test_declared_inventory.py
+  test_agent_writes_entries_while_a_take_over_waits)
 add_fleet_tests(discovery test_rollout.py)
 add_fleet_tests(discovery test_libvirt.py test_libvirt_migrates_a_domain_without_the_hook)
 

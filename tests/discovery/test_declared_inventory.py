@@ -1,6 +1,7 @@
 """The agent and take-over, while a cloud edits the inventory itself."""
 
 import re
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import FrameStream, Layout, LinuxGuest, TapGuest, wait_until
@@ -44,6 +45,30 @@ def test_take_over_waits_for_the_entry_of_a_new_remote_vm(fleet):
     stream.wait_for_progress()
     report = stream.finish_stream()
     assert report.is_clean, report
+
+
+def test_agent_writes_entries_while_a_take_over_waits(fleet):
+    h1, h2, h3 = fleet.create_hosts(3, Layout(has_static_peers=False))
+    for host in (h1, h2):
+        TapGuest(host)
+    fleet.apply_inventory()
+    h1.start_agent()
+    h1.start_daemon()
+    wait_until(lambda: has_flood_entry(h1), "h1 has its entries")
+    h1.daemon.send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor() as executor:
+        take_over = executor.submit(h1.take_over)
+        try:
+            wait_until(lambda: re.search(r"LISTEN +1 .*/admin.sock", h1.run_shell("ss -Hxl")),
+                       "the command has connected to overlayd")
+            TapGuest(h3)
+            fleet.apply_inventory()
+            wait_until(lambda: f"dst {h3.address} " in h1.run_shell("bridge fdb show"),
+                       "the agent has added h3")
+            assert not take_over.done()
+        finally:
+            h1.daemon.send_signal(signal.SIGCONT)
+    take_over.result()
 
 
 def has_flood_entry(host):
