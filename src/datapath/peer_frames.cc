@@ -360,6 +360,7 @@ void Peer::number_frame(protocol::PathId path,
 void Peer::on_repair_request(paths::Retransmission request) {
   if (repair_sender_ != nullptr && request.stream_id() == repair_sender_->get_stream_id() &&
       wire::has_sequence_option(protocol::get_format(request.path()))) {
+    tracker_.on_repair_request(request.path(), context_.now);
     repair_sender_->on_request(std::move(request));
     schedule_now();
   } else {

@@ -183,6 +183,13 @@ std::optional<DeliveryTracker::Position> DeliveryTracker::find_position(
   return !newest && report.get_key().is_same_frame(log.acknowledged_key) ? Position{} : newest;
 }
 
+void DeliveryTracker::mark_overtaken(PathLog& log, const SentPacket& last, Time time) {
+  if (last.sent_at - kPathTimeout >= log.repair_requested_at || last.encapsulation == nullptr ||
+      !last.encapsulation->has_loss_repair) {
+    advance_time(log.overtaken_until, time);
+  }
+}
+
 SizeLosses::Evidence DeliveryTracker::explain_mismatch(PathLog& log, const DeliveryReport& report,
                                                        const Position& position, Time last_delivery,
                                                        Time arrival_time) {
@@ -191,7 +198,7 @@ SizeLosses::Evidence DeliveryTracker::explain_mismatch(PathLog& log, const Deliv
   const bool may_be_counted_earlier = ring.head->sent_at <= log.overtaken_until;
   // A frame that took this long can be overtaken, which a loss would hide from the count.
   if (arrival_time > sent_at + kPathTimeout) {
-    advance_time(log.overtaken_until, arrival_time);
+    mark_overtaken(log, *position.packet, arrival_time);
   }
   if (!ring.base_count || !report.get_count() || ring.head->is_unleased) {
     return {};
@@ -261,7 +268,8 @@ Time DeliveryTracker::find_ambiguous_time(const PathLog& log, const DeliveryRepo
   for (; excess_count > 0 && packet->next != nullptr; excess_count -= packet->frame_count) {
     packet = packet->next;
   }
-  return packet != position.packet ? packet->sent_at : kDistantPast;
+  // The frames of one batch have one time, which acknowledge_packets() would take for settled.
+  return packet != position.packet ? packet->sent_at + 1ns : kDistantPast;
 }
 
 bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& report,
@@ -287,7 +295,7 @@ bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& re
   }
   if (last.sent_at < log.unmatched_marker_time && log.offloaded_at < last.sent_at) {
     // The marker has overtaken the frame. So may later frames have, which a loss would hide.
-    advance_time(log.overtaken_until, log.unmatched_marker_time);
+    mark_overtaken(log, last, log.unmatched_marker_time);
   }
   log.base = position->is_end_of(ring) ? Base::kExact
              : position->is_verified   ? Base::kVerified
@@ -486,6 +494,11 @@ bool DeliveryTracker::on_fence_report(const paths::LastFrame& last_frame, Time l
       lost_at > log.acknowledged_until - protocol::kSilenceDuration) {
     // On a path that loses frames, one loss and one reordering can leave the count as expected.
     advance_time(log.overtaken_until, log.acknowledged_until + kOffloadReorderTime);
+  }
+  if (is_count_ahead(log.ring, report)) {
+    // The excess is more likely the rest of the last frame's burst than the previous process's.
+    advance_time(log.overtaken_until,
+                 std::min(log.ambiguous_until, log.acknowledged_until + kOffloadReorderTime));
   }
   // A frame of the previous process precedes all copies. That is relied on only while the path can
   // hold one, because a frame that the underlay has altered matches no copy either.

@@ -104,6 +104,10 @@ class DeliveryTracker {
   void prefetch_logs() const;
   /// The frame that was last added to `path` repeats a lost one.
   void mark_repeat(protocol::PathId path);
+  /// The receiver holds frames of `path` behind a gap.
+  void on_repair_request(protocol::PathId path, protocol::Time now) {
+    get_log(path).repair_requested_at = now;
+  }
   /// Protects the rings of `paths`, and of no others, from eviction.
   void pin_paths(protocol::PathSet paths);
   /// True if a report since the last call has shown a lost frame before a delivered one.
@@ -168,6 +172,7 @@ class DeliveryTracker {
     protocol::Time ambiguous_until = protocol::kDistantPast;
     /// The time of the last marker that arrived before the path's last frames.
     protocol::Time unmatched_marker_time = protocol::kDistantPast;
+    protocol::Time repair_requested_at = protocol::kDistantPast;
     /// When a classifier last took part, on either side.
     protocol::Time offloaded_at = protocol::kDistantPast;
     /// When the newest frame was sent at which the count differed from the frame's number.
@@ -208,6 +213,9 @@ class DeliveryTracker {
   /// The frames behind `position` that have overtaken it in a kernel, and so are counted already.
   static uint32_t count_early_frames(const PathLog& log, const DeliveryReport& report,
                                      const Position& position);
+  /// Records that the frames up to `time` may have overtaken the late frame `last`, unless that has
+  /// waited behind a gap. The receiver does not report such a frame if a later one has passed it.
+  static void mark_overtaken(PathLog& log, const SentPacket& last, protocol::Time time);
   /// See PathLog::ambiguous_until.
   static protocol::Time find_ambiguous_time(const PathLog& log, const DeliveryReport& report,
                                             const Position& position);

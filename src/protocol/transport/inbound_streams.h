@@ -53,7 +53,9 @@ class InboundStreams {
   const std::vector<InboundStream>& get_all() const { return streams_; }
 
  private:
-  static constexpr size_t kMaxStreamCount = 4;
+  /// Above the restarts that a sender can make within a packet's lifetime. A stream that is evicted
+  /// while it is in use would count as new, and its frames would be requested again.
+  static constexpr size_t kMaxStreamCount = 32;
 
   std::vector<InboundStream> streams_;
 };
