@@ -54,6 +54,30 @@ bool is_count_ahead(const SentRing& ring, const DeliveryReport& report) {
          *report.get_count() - *ring.base_count - 1 < static_cast<uint32_t>(kMaxCountDistance);
 }
 
+/// Another CPU can send packets between the segments of the last delivered one, which is at
+/// `position`. Returns the last of them if the count includes exactly the next packets, and no
+/// frame that would be sent again can have arrived in their place. Otherwise returns `position`.
+DeliveryReport::Position skip_early_packets(const SentRing& ring, const DeliveryReport& report,
+                                            const DeliveryReport::Position& position) {
+  const SentPacket& last = *position.packet;
+  if (position.packet_frame_count != last.frame_count || !report.is_counted() ||
+      !is_count_ahead(ring, report)) {
+    return position;
+  }
+  const uint32_t new_count = *report.get_count() - *ring.base_count;
+  DeliveryReport::Position end = position;
+  for (const SentPacket* packet = last.next;
+       packet != nullptr && packet->sent_at <= last.sent_at + kOffloadReorderTime;
+       packet = packet->next) {
+    if (end.ring_frame_count < new_count) {
+      end = {packet, packet->frame_count, end.ring_frame_count + packet->frame_count};
+    } else if (packet->has_body()) {
+      return position;
+    }
+  }
+  return end.ring_frame_count == new_count ? end : position;
+}
+
 }  // namespace
 
 DeliveryTracker::~DeliveryTracker() {
@@ -180,6 +204,10 @@ std::optional<DeliveryTracker::Position> DeliveryTracker::find_position(
     }
   }
   const std::optional<Position> newest = report.find_newest_match(ring, last_delivery);
+  if (newest && newest->packet->is_offloaded && log.base != Base::kUnverified &&
+      log.recent_missing_count == 0 && log.acknowledged_until != kDistantPast) {
+    return skip_early_packets(ring, report, *newest);
+  }
   return !newest && report.get_key().is_same_frame(log.acknowledged_key) ? Position{} : newest;
 }
 
