@@ -49,7 +49,56 @@ It does not model segmentation, lost or truncated records, or unmanaged hosts' o
 
 Five repeated frames in an earlier run were the model's fault: its hosts lacked `shares_kernel_port`. A first fix for the swap, which only credited late frames to an empty ring, changed nothing.
 
+## Bursts, slow pairs and owner changes
+
+A sweep of 292ff587 from seed 90000000 was stopped after about 27,000 seeds, with five failures. The others below come from the lists under "At b9944d6b", from later sweeps and from the promise check.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 90002392 | A fence does not repeat a frame whose overtaken repair may have arrived. If that repair was too big, the frame got no signal either | Its receipt decides |
+| 90003865, 87039341 | On a slow pair, the copies of the marker that had found a loss were still arriving, and each voided the fence request. The receiver compared their arrival with the request's cookie | For a lossy path it compares the sender's own times, as the sender already did |
+| 90020133 | The only format took 2.2 s, and the wait before a fence was at most 2.15 s, so each repeat was fenced too | A path that is known to be slow gets its round trip, up to 4.1 s |
+| 87014396 | A handover left out the copies for an unmanaged peer, so their path waited 2 s for its fence | They are passed on up to 1 MiB |
+| 90009260, 91010692, and 649 with `--check-resend` | A frame that had waited behind a gap looked late, so the frames of that time counted as possibly overtaking. They were not sent again, and the fence waited 2 s | A repair request explains the lateness. The first version exempted only runs of numbered frames, and left 91010692, which has two networks |
+| 90026471 | Not traced | It passes now, perhaps only because its schedule has shifted |
+
+With `--fast-path --faults stage,restart-in-flight,delay`:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 305, 2043, 2736, 3218 | The journal's guess, a restarted receiver, was wrong. The *sender* had restarted, so its first count included frames of its predecessor. That hid the excess which shows that a kernel has reordered a burst | The frames that the excess could be are ambiguous. A marker behind them settles them as delivered, and a fence gives up only those within 1 ms |
+| 7356 | The same exception applied to the first report of a path that no predecessor had used | Only to inherited paths |
+| 1379 | When a delay ends, a marker arrives in one burst with frames that are over 110 ms older, and overtakes them in the receiver's kernel | Only a marker that is sent 20 ms after an earlier one's reply settles them |
+| 914 | A reordering without any loss made a fence give up 1 ms of frames | That takes a loss which no later count has made up for |
+| 3913 | A clock that is 1% fast fenced a predecessor's frame after 109 ms | A drift margin |
+| 4411 | Eight restarts in 2 s evicted the current stream from the receiver's four, and its frames were requested again | It keeps 32 |
+
+Setting the ring's base from any report that names an unknown frame removed the first four failures too. It was reverted, because a frame that the underlay has altered is unknown as well, and a fence would then repeat all frames before it.
+At 292ff587, 4 of the first 2,500 of these seeds failed. Now none of the seeds above does, but the 12,000 later ones that were run had one repeat, one loss, one reordering and two late frames.
+
+Three bugs of moves came from the promise check. Each has a unit test that fails without its fix:
+
+| Symptom | Cause |
+|---|---|
+| A moved VM's first frames are lost at a host that is being adopted or handed back | Its sender asks an unmanaged host for no grant, and that host still had the grant of an earlier move |
+| An unmanaged host's direct frames overtake those through the old host | The old host's workers read their sockets before a pull only every 100 ms |
+| Its broadcasts arrive twice if it is adopted while the move's hosts are partitioned | The copies were paired only for a host that was still unmanaged at the pull |
+
 ## Still open
+
+Two of the 50,000 seeds from 94000000 fail, 94006945 and 94024690. Both are the paused receiver below, and fail at 292ff587 too. No frame is late in that sweep.
+
+| Test | Cause |
+|---|---|
+| `simulation_open_delay_87041832` | A backlog with large frames leaves at 30 to 60 frames a round trip on a path of 526 ms, and the path is measured again in between. Not fixed |
+| `simulation_open_paused_receiver` | [A receiver is paused with an open gap, and then reboots](bugs/paused-receiver-dies-with-gap.md) |
+| `simulation_open_fast_path_repeat`, `simulation_open_fast_path_loss` | A count and one last frame cannot name the delivered frames when a kernel has reordered them just where the path turns slow. The sender either repeats one or gives up some. Seeds 23289 and 22154 are not traced, but this was the cause of those that were |
+| `simulation_open_fast_path_reorder` | A sender restarts within 50 µs of a frame's admission, and its first marker overtakes that frame in its own kernel. It has no record of the frame, so the marker drains the path |
+| `simulation_open_fast_path_mtu_dip` | The count says how many frames a brief fall of the MTU has dropped, but not which. An event for each candidate would be false for the delivered ones |
+
+The repeat, the loss and the missing signal all need the classifier to keep a receipt for each frame. That costs the fast path a write for each frame, and was not built.
+
+## At b9944d6b
 
 At commit b9944d6b, four of the 50,000 seeds from 87000000 fail. No frame is lost or repeated in them, and no signal is wrong. The goal of no failure is not met.
 

@@ -20,3 +20,9 @@ Status: open. Severity 2. Found by an independent model tester of adoption.
 **Test:** `tests/regression/adoption/k7-late-frame-repeated-after-hand-back.py`, an expected failure.
 
 **With the [quarantine](../resend-behind-fence.md):** unchanged. It covers the packet lifetime of 2 s, and the kernel that receives the original after 8 s knows no fence.
+
+**A filter that also requires DF.** The UDP uplink and the classifier now clear DF on unleased packets, so the bit separates a fenced frame from a new one without further ports.
+With `ip saddr PEER udp sport PORT ip frag-off & 0x4000 != 0 drop` added by hand before the hand-back, 0 of 50 frames arrived twice. After the sender's restart, 256 of 256 frames
+arrived, all without DF. That is one run, and no product code. It is not safe as it stands: the Ethernet uplinks and release 0.4.0 set DF on every packet, so the filter would drop
+their new flows after a reboot, as the earlier one did. It needs a flag in the fence request that says "my unleased packets have no DF", a record of the fences that expired without a marker,
+and a table that a take-over removes. Those were not built.

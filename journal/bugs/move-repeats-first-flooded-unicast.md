@@ -27,3 +27,9 @@ it deletes the entry after a single `sync`, and sends one frame. The same holds 
 
 **The twin test.** `relay-drops-one-of-two-identical.py` gives the new host the same two packets and requires two deliveries. Pairing only before the old host's retirement would pass both scripts,
 but would lose the twin's frame in that interval. It was not built.
+
+**That pairing was then tried.** With one frame that came both ways as evidence of a flood, `UnmanagedPeer.TwoIdenticalFramesBothArriveIfTheEntryChangesBetweenThem` loses one of its two frames, and so does its counterpart for a relay.
+The script then passes, and so does `identical-unicast-lost-in-move.py`. The change only turns the repeat into a loss, and was reverted.
+That unit test is the twin before the retirement, and gives both hosts the same packets as a flood does. The outer IP ID does not tell the two apart either, because Linux counts it for each destination.
+What would: `sync` could give a moving VM's entry a port or VNI of its own, so that an unmarked frame at the old host shows a flood. Such an entry outlives a single `sync`, and would
+cut the VM off once that host is handed back. It was not built.

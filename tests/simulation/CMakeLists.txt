@@ -56,6 +56,17 @@ foreach(seed 305 914 1379 2043 2736)
   add_simulation_test(fast_path_burst_${seed} --seed ${seed}
     --fast-path --faults stage,restart-in-flight,delay)
 endforeach()
+# A batch is reordered (4473, 6162), and a sender restarts eight times within 2 s (4411).
+foreach(seed 4411 4473 6162)
+  add_simulation_test(fast_path_restart_${seed} --seed ${seed}
+    --fast-path --faults stage,restart-in-flight,delay)
+endforeach()
+# Slow pairs, a handover beside an unmanaged peer, and frames behind one that awaited a repair.
+foreach(seed 87014396 87039341 90003865 90009260 90020133 91010692)
+  add_simulation_test(late_frame_${seed} --seed ${seed})
+endforeach()
+add_simulation_test(resend_behind_repair --seed 649
+  --check-resend --faults mtu-dip,move,finalize,stage,partition)
 # A restarted sender's fence names a late frame of its predecessor.
 add_simulation_test(fence_after_late_predecessor --seed 86014569)
 # A filtered path has frames without copies, which are older than a packet's lifetime.
@@ -89,8 +100,8 @@ add_extended_simulation_test(required_resend_by_default
   --count 5000 --require-resend --loss-repair 0 --exclude-faults ${reboot_faults})
 add_extended_simulation_test(all_faults_resend_by_default --count 5000 --check-resend --loss-repair 0)
 add_extended_simulation_test(all_faults_resend --count 5000 --check-resend)
-# An expected failure: journal/bugs/double-move-drops-fenced-frames.md.
-add_extended_simulation_test(open_double_move_loss --expect "P6 lost in a move" --count 20000
+# An expected failure: the last paragraph of journal/bugs/double-move-drops-fenced-frames.md.
+add_extended_simulation_test(open_resend_after_move_timeout --expect "P6 lost in a move" --count 20000
   --check-resend --faults mtu-dip,move,finalize,stage,partition)
 add_extended_simulation_test(required_resend_with_repair
   --count 5000 --require-resend --loss-repair 2 --exclude-faults ${reboot_faults})
@@ -158,15 +169,14 @@ add_safeguard_test(removal-release "P3 reordered" --faults move,remove,re-add,pa
 # The same seeds must pass with that safeguard, or its absence would not be the cause.
 add_extended_simulation_test(with_removal-release --count 5000 --faults move,remove,re-add,pause)
 # Expected failures: journal/simulation-failures.md. Any change of the protocol can shift a seed.
-foreach(seed 87014396 87039341 87041832)
-  add_extended_simulation_test(open_delay_${seed} --seed ${seed} --expect "P7 uncontained delay")
-endforeach()
-add_extended_simulation_test(open_fast_path_repeat --expect "P6 duplicated" --count 20000
-  --fast-path --faults stage,restart-in-flight,delay)
-add_extended_simulation_test(open_fast_path_loss --expect "P6 lost" --count 20000
-  --fast-path --faults stage,restart-in-flight,delay)
-add_extended_simulation_test(open_fast_path_event --expect "P5 false suspicion" --count 20000
-  --fast-path --faults stage,restart-in-flight,delay)
+add_extended_simulation_test(open_delay_87041832 --seed 87041832 --expect "P7 uncontained delay")
+add_extended_simulation_test(open_paused_receiver --seed 94024690 --expect "P6 lost")
+add_extended_simulation_test(open_fast_path_repeat --expect "P6 duplicated" --seed 23289
+  --count 20000 --fast-path --faults stage,restart-in-flight,delay)
+add_extended_simulation_test(open_fast_path_loss --expect "P6 lost" --seed 22154
+  --count 20000 --fast-path --faults stage,restart-in-flight,delay)
+add_extended_simulation_test(open_fast_path_reorder --expect "P3 reordered" --seed 10329
+  --count 20000 --fast-path --faults stage,restart-in-flight,delay)
 add_extended_simulation_test(open_fast_path_mtu_dip --expect "P5 silent" --count 5000
   --fast-path --faults mtu-dip)
 add_simulation_test(default_resend_without_lane-pause --disable lane-pause --expect "P6 lost"
