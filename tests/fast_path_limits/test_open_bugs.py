@@ -13,7 +13,7 @@ from harness import (DatagramStream, FrameStream, Layout, LinuxGuest, Namespace,
 from harness.guest import BROADCAST_MAC, ETHER_TYPE
 
 sys.path.append(str(Path(__file__).parents[1] / "discovery"))
-from scripted_cloud import create_reporting_hosts, wait_for_vm  # noqa: E402
+from scripted_cloud import create_reporting_hosts, get_error, wait_for_vm  # noqa: E402
 
 UDP_SEGMENT = 103
 SEGMENT_SIZE = 1400
@@ -167,3 +167,11 @@ def test_new_port_with_a_reused_ifindex_is_blocked_while_overlayd_is_down(fleet)
     sender.wait_for_ping(receiver.ipv4)
     host.hand_back()
     assert "group 20310" not in host.run_shell("ip link show")
+
+
+@mark_open_bug("only take-over looks for chains that see the masked addresses of fragments")
+def test_late_prerouting_chain_is_named_in_the_hosts_error(fleet):
+    host = create_adopted_pair(fleet)[0].host
+    host.run_command("nft", "add table ip late; add chain ip late masked "
+                     "{ type filter hook prerouting priority -401; }")
+    assert poll_until(lambda: "masked" in get_error(host), 10)
