@@ -87,6 +87,9 @@ add_simulation_test(large_frame_beside_filter --seed 15045862)
 # Late markers of two earlier processes arrive while their successor sends numbered frames.
 add_simulation_test(late_streams --seed 89 --loss-repair 2 --faults worker-change,mtu)
 add_simulation_test(mappings --count 300 --faults worker-change,mtu)
+# A starting host waits for a controller until its timeout, unless a witness answers first.
+add_simulation_test(starts --count 300 --await-controller
+  --faults kill,power-loss,stale-disk,empty-disk,other-build,controller-loss,stage,move)
 add_simulation_test(determinism --count 40 --check-determinism)
 # Of the frames that an outage drops, only those around the receiver's reboot may be lost.
 add_simulation_test(outages_beside_reboots --count 300 --check-resend --faults power-loss,partition)
