@@ -2,6 +2,101 @@
 
 Each check was done by a model that wrote none of the product, the lab or its checkers.
 
+## The check with adopted hosts
+
+[docs/promise-check.md](../docs/promise-check.md) has the command and the judge's rule. The tester read the brief, the design and the manual, and neither src/ nor lab/.
+
+**None of 27 runs passed.** They had over 41 M copies and 3,100 acknowledged edits, and shared four CPUs of a machine at a load average of 34 to 147.
+No run had a frame on another network or at an adopted host's stack, a bypassed rule, a changed frame, a lost edit, a passed barrier or an unsaved stage.
+Most had a few to a few thousand lost, repeated, reordered or late frames. The check has not run on an idle machine.
+
+| Programs | Seeds |
+|---|---|
+| 292ff587 | 1 to 11. Seeds 1, 2 and 9 had no faults, and 6 to 8 no moves |
+| e84ecec3, 5d140a54 | 12 to 16. Seed 12 had only vhost-user hosts. An RTNL stall of 16 s and one of 11 s ended 12 and 13 |
+| 94acb750 | 17, 18, and 2 again to check the fixes |
+| 60ff7932, 477a6583 | 7000 to 7003 and 7004 to 7007, by `run-seeds` |
+
+### Findings
+
+| | Promise | Finding | State |
+|---|---|---|---|
+| A | P3 | An unmanaged sender's frames to a VM that had just moved were reordered, above all at the end of the sender's hand-back | Fixed, e55f2591 and the hand-back's later read of the inventory. Seed 2 no longer shows it |
+| B | P6 | A moved VM's first frames are lost at a host that is in its take-over or hand-back. At first up to 1,843 | Narrowed, e55f2591. **Open:** 2 to 9 frames of the first 10 to 30 ms (seeds 2 and 7001) |
+| C | P6 | An unmanaged sender's broadcasts arrived twice if a partition separated a move's hosts during that sender's take-over | Fixed, e55f2591, with a unit test. Not seen since |
+| D | P6 | After a partition of 0.9 to 2.2 s between managed hosts, the first 110 to 310 ms of some lanes are not sent again, on networks without `loss_repair` | **Open**, not traced. Seeds 4, 6, 8, 10, 14 and 7000 |
+| E | P6, P7 | In `rollback --hand-back` with unfinished moves, broadcasts repeat, and frames for a rebooted new host wait 1.7 s or are lost | **Open**, not traced. Seed 4 |
+| F | P6 | A discovered migration became a cold move if the old port went before the arrival was recorded. 1.5 s of frames were lost | Changed, c5015559. No run has isolated it since |
+| G | P7 | Frames for a moved adopted VM wait for the RTNL lock while its port's `txqueuelen` changes. A hand-back's held frames seem to do so too | **A limit.** The delays of 0.2 to 1.5 s matched the RTNL probe. Other programs held that lock |
+| H | P6 | A migration to a host in its hand-back was cut off for 3.5 to 6 s | Changed, 71a686bf. No run has isolated it since |
+| I | P3 | If a move's old or new host crashes, an unmanaged sender's frames to the VM are reordered | **Open.** Seeds 14, 7001 and 7004 |
+| J | P6 | While a VM moves from an unmanaged host and the move stays open, that host's other guests get a managed sender's broadcasts twice | **Open.** Seed 16 |
+| K | P6 | If the old host's `overlayd` crashes in a move and the old port goes before the restart, the next process repeats the broadcasts that the bridge has delivered | **Open.** Seed 17. By its author's reading, it clears the port's slot before it reads the kept relay |
+| L | P6 | A move from or to an unmanaged host loses frames for longer than 1 s beyond the arrival. One arrival was recorded 17 s late, while the new host's take-over was running | **Open.** Seeds 7000, 7004 and 7005. The agents wait for the RTNL lock, so the machine may be the cause |
+| M | P6 | 8 frames were lost at the guest's stop, in a move whose hosts were partitioned for 2.3 s. One broadcast between two moving VMs arrived twice | **Open**, not traced. Seed 7005 |
+
+Most runs also had late frames whose delay the probes cover. That is an overlap in time, and no proof of a cause, so they still fail.
+
+Partitions of 0.2 to 0.53 s lost frames of vhost-user senders in seeds 12, 7005 and 7006. `limits.md` allows that for a host with many active peers.
+The judge allows it only for adopted senders, because it never did for the others. In seed 12 the pair's other lanes were sent again, which resembles D.
+
+### By hand
+
+| Test | Programs | Result |
+|---|---|---|
+| Join tokens: expired, truncated, for another host, and revoked. With a paused replica, restarts, an `apply`, no etcd, a restore and deleted keys | 292ff587 | Only valid tokens admitted a host. A duplicate address exited 1, which has been corrected |
+| Rules on vhost-user ports at `legacy` and `contracted`: TCP flags, port ranges, IPv6, VLANs, fragments, ICMP, audits, changed tags, a handover and a crash | e84ecec3 | All 110 verdicts were as documented |
+| A loss, a repeat, a reordering, a leak, a changed frame, a bypassed rule and a lost edit, planted in the record of seed 2 | | The judge found each once, and nothing else that was new |
+
+### Changes to the check after it had failed
+
+The failed runs still count as failed. **A review by someone who did not write these changes was requested, and had not been made when this was written.**
+
+| Change | After seed | Source |
+|---|---|---|
+| A bridge may flood a unicast frame to another guest of its network, under the rules | 3 | P2 names only the network |
+| A partition under 0.6 s excuses an adopted sender's loss | 3 | `limits.md` |
+| A delivered frame may get a signal just as the MTU toward an adopted host falls | 6 | A classifier keeps no receipts |
+| An owner change that meets a partition may hold and pace frames | 7, 8 | `adoption-internals.md` |
+| The new port of a move from or to an unmanaged host may repeat frames, also to their sender | 9, 7002 | Two kernel hosts did the same |
+| A router's MTU toward an unmanaged host stays in use | 18 | `transport.md` |
+| A pause begins once the process has stopped. One that waited for the RTNL lock never stopped, and the check hung | 7 | Inferred |
+| An interrupted stage command is logged, and a failed handover fails the run without ending it | 12, 13 | The missing events showed as violations |
+| A guest's stop has the recorder's time | 16 | The request had reached it 30 ms late |
+
+Runs with only vhost-user hosts changed too: they have the third network, the edits and three members of etcd, so earlier seeds draw other faults.
+
+### Wrong guesses
+
+- Every move of an adopted VM lost its downtime. The check's guests held their TAP devices from outside the host's namespace, where `overlayd` does not look.
+- D first looked like a stage change within a partition, because both first cases had one. The next three had none.
+
+### What is promised, and how the record checks it
+
+| Source | Promise | Checked as |
+|---|---|---|
+| Brief, P1 | No frame between live, connected hosts is dropped for its format, at any stage or after a crash | Every copy must arrive. No stage, rollback, filter or build excuses a loss. A mismatch shows as a loss, not by name |
+| Brief, P2 | A frame reaches only its own network | Three networks with equal addresses, and a flood on a fourth. Any frame that the record does not know fails |
+| P2 | A frame never reaches a host's own stack | A UDP socket on the guests' port in each host that starts on kernel VXLAN. It gets about 70,000 broadcasts a run while the host is unmanaged, which shows that it listens. **Not** on vhost-user hosts, and no ARP or IPv6 |
+| Brief, P3 | A flow stays in order across a switch, a move and an owner change | Per flow and receiver, broadcasts too, over paths of 0.05 to 2 ms. Only a move from or to an unmanaged host excuses it |
+| Brief, P4 | A confirmed stage is saved. No barrier is passed | Every state file about once a second, also while its host is down. **Not** unsynced writes, and both formats' acceptance after a restart only through P1 |
+| Brief, P5 | An oversize frame gets a signal within 2 s, and one that fits gets none | IP sizes of 1,420 to 1,559 bytes with 0 to 15 tags. ICMP and the event streams. **Not** IPv6, fragmentation or the MSS |
+| P6 | No loss, repeat or change in a switch, handover, adoption, hand-back or move, or without controllers | Each copy's count and checksum |
+| P7 | Only its own way delays a frame, and anything else by 10 ms | **150 ms, not 10 ms.** Floods come only from vhost-user guests. **Not** fair shares or rate limits |
+| P8 | What kernel VXLAN delivered, Overlay delivers | The same traffic before, during and after the adoption. **Only** learning devices with flood lists and UDP without offloads. **Not** `take-over`'s refusals, firewalls or congested links |
+| `protocol.md` | A dead path or filtered port is left. What a longer outage takes is sent again | A single partition, dead path or filter between managed hosts excuses no loss |
+| `rules.md` | A denied flow never passes a managed receiver, on either kind of port, from any sender, or within one bridge | A tag rule in two networks. In the stateful one: a closed port, the wrong direction, the wrong tags, replies without a request, and broadcasts |
+| `rules.md` | An allowed flow and its replies pass. Connections survive a switch, a rollback, a handover, a crash and a move | Servers reply for about 12 s after the client's last frame. **Not** TCP, ICMP errors, audits or full tables |
+| `rules.md`, `overlayctl.md` | `--wait` returns once the hosts apply a rule. Removing it ends its flows | One rule is added and removed about 25 times a run. Frames sent after the command must obey it |
+| `overlayctl.md`, `controller.md` | An edit that exited 0 is never lost, a refused one has no effect, and one that exited 1 may have either | About 140 edits a run, as registers, against about 60 exports and a final one. **Not** restores of etcd, or concurrent operators of one key |
+| `adoption.md`, `joining.md` | `take-over`, `hand-back`, adoption waves and `rollback --hand-back` complete, and can be repeated after a fault | Each is repeated until it succeeds. A failure needs a fault or a move |
+| `adoption.md` | A fault of an unmanaged host's `overlayd` or of an agent does not affect traffic | It excuses nothing |
+| `discovery.md`, `moves.md` | A libvirt migration between adopted hosts needs no call and loses nothing. The inventory follows it | Status files and hook calls as libvirt makes them, and the final export's hosts. The VMs are declared. **Not** created or deleted VMs, real QEMU, Proxmox or Incus |
+| `overlayd.md` | Restarts and handovers complete, and no process exits | Timeouts of 20 s |
+| `joining.md` | A revoked, expired or foreign token admits no host | Once, by hand: see below |
+| Others | `finalize`, witnesses on restored disks, key rotation, evictions, exempt hosts, further addresses, DSCP, directed ARP, speed, scale, the package | **Not checked** |
+
+
 ## The check at 43c9600
 
 The product's author repeated the existing check on three 8-core machines, on all uplinks, with 1 and 4 workers and outages of up to 8 s.
