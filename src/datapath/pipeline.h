@@ -69,7 +69,7 @@ class Pipeline final : private MoveForwarder, private NeighborRequests::Forwarde
   RepairReceiver repair_receiver;
   ControlHandler control;
   GatewaySources gateway_sources;
-  UnknownSources unknown_sources{context, tables};
+  UnknownSources unknown_sources{context, context.counters, tables};
   KernelReceiver kernel_receiver;
   NeighborRequests neighbor_requests{context.config.shared_state->neighbors, tables, *this,
                                      context.counters};

@@ -44,8 +44,7 @@ LinkTable::Link parse_link(nlmsghdr* header) {
   LinkTable::Link link;
   link.name = ::nla_get_string(attributes[IFLA_IFNAME]);
   if (const nlattr* info = attributes[IFLA_LINKINFO]) {
-    const nlattr* kind =
-        ::nla_find(static_cast<nlattr*>(::nla_data(info)), ::nla_len(info), IFLA_INFO_KIND);
+    const nlattr* kind = find_nested(info, IFLA_INFO_KIND);
     link.kind = kind == nullptr ? "" : ::nla_get_string(kind);
   }
   ::nla_memcpy(link.mac.data(), attributes[IFLA_ADDRESS], link.mac.size());

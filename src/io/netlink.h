@@ -1,4 +1,4 @@
-// Opens every netlink socket, and exchanges the messages for which libnl has no object.
+// Opens netlink sockets, and exchanges the messages for which libnl has no object.
 #pragma once
 
 #include <netlink/msg.h>

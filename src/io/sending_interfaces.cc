@@ -26,9 +26,7 @@ bool is_about_tenant_device(nlmsghdr* header, const std::set<int>& known_ifindex
   }
   const auto* link = static_cast<const ifinfomsg*>(::nlmsg_data(header));
   const nlattr* info = ::nlmsg_find_attr(header, sizeof *link, IFLA_LINKINFO);
-  const nlattr* kind = info != nullptr ? ::nla_find(static_cast<nlattr*>(::nla_data(info)),
-                                                    ::nla_len(info), IFLA_INFO_KIND)
-                                       : nullptr;
+  const nlattr* kind = find_nested(info, IFLA_INFO_KIND);
   return !known_ifindexes.contains(link->ifi_index) &&
          (link->ifi_family == AF_BRIDGE ||
           ::nlmsg_find_attr(header, sizeof *link, IFLA_MASTER) != nullptr ||

@@ -22,7 +22,7 @@ bool UnknownSources::hold_packet(const InboundPacket& packet, VmKey source, bool
     return false;
   }
   if (const auto removal = removal_times_.find(source);
-      removal != removal_times_.end() && context_.now - removal->second < kHoldTime) {
+      removal != removal_times_.end() && time_.now - removal->second < kHoldTime) {
     return false;
   }
   size_t& byte_count = byte_counts_[packet.source];
@@ -32,7 +32,7 @@ bool UnknownSources::hold_packet(const InboundPacket& packet, VmKey source, bool
   byte_count += size;
   total_byte_count_ += size;
   HeldPacket& held = packets_.emplace_back(HeldPacket{
-      packet, {packet.payload.begin(), packet.payload.end()}, source, context_.now, is_admitted});
+      packet, {packet.payload.begin(), packet.payload.end()}, source, time_.now, is_admitted});
   held.packet.payload = held.bytes;
   return true;
 }
@@ -43,9 +43,9 @@ std::vector<UnknownSources::HeldPacket> UnknownSources::follow_update(
                         std::ranges::any_of(update.hosts(), &schema::Host::reports_ports);
   if (has_reporting_host_ && !update.removed_vms().empty()) {
     std::erase_if(removal_times_,
-                  [&](const auto& entry) { return context_.now - entry.second >= kHoldTime; });
+                  [&](const auto& entry) { return time_.now - entry.second >= kHoldTime; });
     for (const schema::VmKey& vm : update.removed_vms()) {
-      removal_times_[{vm.vni(), vm.mac()}] = context_.now;
+      removal_times_[{vm.vni(), vm.mac()}] = time_.now;
     }
   }
   std::vector<HeldPacket> released;
@@ -53,7 +53,7 @@ std::vector<UnknownSources::HeldPacket> UnknownSources::follow_update(
   for (HeldPacket& held : packets_) {
     // The VNI may be another network's now.
     const bool is_outdated =
-        context_.now - held.received_at >= kHoldTime ||
+        time_.now - held.received_at >= kHoldTime ||
         tables_.find_network(held.source.vni) == nullptr ||
         std::ranges::count(update.networks(), held.source.vni, &schema::Network::vni) != 0;
     if (!is_outdated && tables_.find_vm(held.source) == nullptr) {
@@ -62,7 +62,7 @@ std::vector<UnknownSources::HeldPacket> UnknownSources::follow_update(
     }
     return_share(held.packet);
     if (is_outdated) {
-      ++context_.counters[kDropUnknownSource];
+      ++counters_[kDropUnknownSource];
     } else {
       released.push_back(std::move(held));
     }
@@ -76,9 +76,9 @@ protocol::Time UnknownSources::get_deadline() const {
 }
 
 void UnknownSources::drop_expired_packets() {
-  for (; context_.now >= get_deadline(); packets_.pop_front()) {
+  for (; time_.now >= get_deadline(); packets_.pop_front()) {
     return_share(packets_.front().packet);
-    ++context_.counters[kDropUnknownSource];
+    ++counters_[kDropUnknownSource];
   }
 }
 

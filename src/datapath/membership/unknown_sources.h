@@ -23,7 +23,8 @@ class UnknownSources {
     bool is_admitted;
   };
 
-  UnknownSources(Context& context, const Tables& tables) : context_(context), tables_(tables) {}
+  UnknownSources(const EngineTime& time, Counters& counters, const Tables& tables)
+      : time_(time), counters_(counters), tables_(tables) {}
 
   /// Returns false if the caller must drop `packet`, whose frame has the address `source`.
   bool hold_packet(const InboundPacket& packet, VmKey source, bool is_admitted);
@@ -36,7 +37,8 @@ class UnknownSources {
  private:
   void return_share(const InboundPacket& packet);
 
-  Context& context_;
+  const EngineTime& time_;
+  Counters& counters_;
   const Tables& tables_;
   bool has_reporting_host_ = false;
   /// In the order of their arrival.
