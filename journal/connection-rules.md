@@ -126,6 +126,15 @@ first-level cache, so each of about ten dependent loads waits, and BPF has neith
 
 The verifier checks 240,000 and 207,000 instructions on 6.1, and 148,000 and 107,000 on 6.12, which is as before.
 
+Three alternations of 292ff587 and d6d0b42d on that machine, at a load average of 60 to 110, show mainly its noise:
+
+| Case | Before | After |
+|---|---|---|
+| `rules-vhost-64`, M frames/s per core | 2.66, 2.87, 3.48 | 4.85, 2.98, 4.97 |
+| Its ratio to no rules | 0.99, 0.83, 0.60 | 0.97, 0.50, 0.83 |
+| `rules-adopted-64` | 0.89, 1.10, 0.77 | 0.83, 0.77, 0.96 |
+| `rules-adopted-64-iptables` | 1.86, 1.41, 1.80 | 2.73, 1.76, 2.13 |
+
 ### The roofline
 
 A vhost-user worker without rules needs 100 to 145 ns for a frame on the idle machine, so 0.85 leaves the rules 18 to 25 ns. Half of the frames need one line of a 2 MiB table in 4 KiB pages.
