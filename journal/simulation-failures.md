@@ -87,11 +87,14 @@ Three bugs of moves came from the promise check. Each has a unit test that fails
 ## Still open
 
 Two of the 50,000 seeds from 94000000 fail, 94006945 and 94024690. Both are the paused receiver below, and fail at 292ff587 too. No frame is late in that sweep.
+That was before the last rebase. At 3e345176, two of the 50,000 seeds from 95000000 fail: 95009891 is the paused receiver again, and 95014393 gives a false signal. Both pass at 292ff587, whose schedules differ.
+The goal of no failure is not met.
 
 | Test | Cause |
 |---|---|
 | `simulation_open_delay_87041832` | A backlog with large frames leaves at 30 to 60 frames a round trip on a path of 526 ms, and the path is measured again in between. Not fixed |
 | `simulation_open_paused_receiver` | [A receiver is paused with an open gap, and then reboots](bugs/paused-receiver-dies-with-gap.md) |
+| `simulation_open_false_signal` | A 1,205-byte packet gets a signal with an MTU of 1,193, 2.04 s after a change of one route's MTU. Not traced |
 | `simulation_open_fast_path_repeat`, `simulation_open_fast_path_loss` | A count and one last frame cannot name the delivered frames when a kernel has reordered them just where the path turns slow. The sender either repeats one or gives up some. Seeds 23289 and 22154 are not traced, but this was the cause of those that were |
 | `simulation_open_fast_path_reorder` | A sender restarts within 50 µs of a frame's admission, and its first marker overtakes that frame in its own kernel. It has no record of the frame, so the marker drains the path |
 | `simulation_open_fast_path_mtu_dip` | The count says how many frames a brief fall of the MTU has dropped, but not which. An event for each candidate would be false for the delivered ones |

@@ -174,6 +174,7 @@ add_extended_simulation_test(with_removal-release --count 5000 --faults move,rem
 # Expected failures: journal/simulation-failures.md. Any change of the protocol can shift a seed.
 add_extended_simulation_test(open_delay_87041832 --seed 87041832 --expect "P7 uncontained delay")
 add_extended_simulation_test(open_paused_receiver --seed 94024690 --expect "P6 lost")
+add_extended_simulation_test(open_false_signal --seed 95014393 --expect "P5 false signal")
 add_extended_simulation_test(open_fast_path_repeat --expect "P6 duplicated" --seed 23289
   --count 20000 --fast-path --faults stage,restart-in-flight,delay)
 add_extended_simulation_test(open_fast_path_loss --expect "P6 lost" --seed 22154
