@@ -150,7 +150,7 @@ void set_fleet_vxlan_port(const Arguments& arguments, uint16_t port) {
 }
 
 std::set<uint32_t> list_echo_hosts(const Arguments& arguments) {
-  const ctl::api::FleetStatus status = ctl::OperatorClient(arguments.client).get_status();
+  const ctl::api::FleetStatus status = ctl::OperatorClient(arguments.client).get_membership();
   std::set<uint32_t> addresses;
   for (const ctl::api::HostState& host : status.hosts()) {
     if (host.is_managed() && host.is_connected()) {
@@ -208,6 +208,15 @@ void wait_for_tables(const Arguments& arguments) {
   // This also leaves out the host's agent, which waits for the command's lock.
   wait.add_confirming_hosts(arguments.host_name);
   ctl::OperatorClient(arguments.client).wait_until(wait);
+}
+
+/// The hosts of a wave would otherwise all call the first replica.
+Arguments rotate_endpoints(Arguments arguments) {
+  std::vector<std::string>& endpoints = arguments.client.endpoints;
+  const size_t first_index =
+      std::hash<std::string>()(arguments.host_name) % std::max<size_t>(endpoints.size(), 1);
+  std::ranges::rotate(endpoints, endpoints.begin() + static_cast<ptrdiff_t>(first_index));
+  return arguments;
 }
 
 void run_adoption_command(const Arguments& arguments, decltype(take_over_host) command,
@@ -358,11 +367,11 @@ void run_wait_for_ports(const Arguments& arguments) {
 }
 
 void run_take_over(const Arguments& arguments) {
-  run_adoption_command(arguments, take_over_host, "overlayd");
+  run_adoption_command(rotate_endpoints(arguments), take_over_host, "overlayd");
 }
 
 void run_hand_back(const Arguments& arguments) {
-  run_adoption_command(arguments, hand_back_host, "the kernel");
+  run_adoption_command(rotate_endpoints(arguments), hand_back_host, "the kernel");
 }
 
 }  // namespace overlay::adopt

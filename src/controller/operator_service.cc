@@ -276,15 +276,21 @@ grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::Wait
                                               : serve_call(*context, wait);
 }
 
-grpc::Status OperatorService::GetStatus(grpc::ServerContext* context, const api::StatusRequest*,
+grpc::Status OperatorService::GetStatus(grpc::ServerContext* context,
+                                        const api::StatusRequest* request,
                                         api::FleetStatus* response) {
-  if (find_host_client(replica_, *context)) {
+  const auto read_membership = [&] {
     *response = replica_.read_state([&](const FleetState& state) {
       return make_host_status(state, *replica_.get_directory().get_presence());
     });
-    return grpc::Status::OK;
+  };
+  if (find_host_client(replica_, *context)) {
+    return run_call(read_membership);
   }
   return serve_call(*context, [&](const std::string&) {
+    if (request->is_membership_only()) {
+      return read_membership();
+    }
     std::string error = replica_.get_store_error();
     try {
       if (error.empty()) {

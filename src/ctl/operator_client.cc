@@ -277,6 +277,12 @@ api::FleetStatus OperatorClient::get_status() {
   }
 }
 
+api::FleetStatus OperatorClient::get_membership() {
+  api::StatusRequest request;
+  request.set_is_membership_only(true);
+  return call(&Stub::GetStatus, request, 2 * kShortCallTimeout);
+}
+
 schema::InventorySpec OperatorClient::get_inventory(bool allows_stale) {
   api::InventoryRequest request;
   request.set_allows_stale(allows_stale);

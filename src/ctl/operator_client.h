@@ -62,6 +62,8 @@ class OperatorClient {
   void wait_until(api::WaitRequest request);
   /// Returns a replica's last known state if none reaches etcd within 5 s.
   api::FleetStatus get_status();
+  /// Only which hosts are managed and connected.
+  api::FleetStatus get_membership();
   schema::InventorySpec get_inventory(bool allows_stale = false);
   /// Every host, and the networks of that host or in `further_vnis`. Unlike an export, it awaits no
   /// absent host.
