@@ -205,7 +205,7 @@ void wait_for_tables(const Arguments& arguments) {
   wait.set_revision(0);
   wait.add_hosts(arguments.host_name);
   wait.add_required_hosts(arguments.host_name);
-  // This also leaves out the host's agent, which waits for the command's lock.
+  // This also leaves out the host's agent.
   wait.add_confirming_hosts(arguments.host_name);
   ctl::OperatorClient(arguments.client).wait_until(wait);
 }

@@ -12,7 +12,7 @@ from control_environment import BIN_DIRECTORY
 from harness import wait_until
 from mock_cluster import allocate_endpoint
 from mock_host import open_channel, start_join
-from schema import host_api_pb2
+from schema import host_api_pb2, operator_api_pb2
 
 
 def get_join_error(cluster, credentials_directory, message):
@@ -32,6 +32,23 @@ def test_each_certificate_permits_only_its_own_role_and_name(cluster):
                 == grpc.StatusCode.PERMISSION_DENIED)
     assert cluster.get_status()["target"] == "legacy"
     assert cluster.hosts["h2"].error is None
+
+
+def test_membership_status_needs_a_credential_and_has_only_the_hosts(cluster):
+    request = operator_api_pb2.StatusRequest(is_membership_only=True).SerializeToString()
+
+    def get_membership(directory):
+        endpoint = cluster.controllers[0].endpoint
+        with open_channel(endpoint, cluster.credentials / directory) as channel:
+            return operator_api_pb2.FleetStatus.FromString(
+                channel.unary_unary("/overlay.schema.v1.OperatorApi/GetStatus")(request, timeout=5))
+
+    status = get_membership("operator")
+    assert {host.name for host in status.hosts if host.is_managed} == set(cluster.hosts)
+    assert status.revision == 0 and status.stage == ""
+    with pytest.raises(grpc.RpcError) as failure:
+        get_membership("hosts/h1")
+    assert failure.value.code() == grpc.StatusCode.PERMISSION_DENIED
 
 
 def test_certificate_of_another_fleet_is_refused(cluster):
