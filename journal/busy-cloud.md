@@ -44,3 +44,5 @@ In the 5-host scenario on that machine, the frames for a VM that had just moved 
 
 Some machines lose up to half of their time to their hypervisor, and one such machine makes a run void. The clusters for questions 2 and 3 therefore start with spare machines of 8 cores.
 Each runs a fixed load for 8 s, and those that lose the most are given up before the first run.
+
+A first run of each size found the faults in [where-time-goes.md](where-time-goes.md#under-a-busy-cloud). The last cluster asks whether 1,000 hosts finish with their fixes, and whether three seeds of 400 hosts lose a frame.
