@@ -5,7 +5,7 @@ Another host has only its UDP socket, so its guests discarded them.
 
 | Option | Verdict |
 |---|---|
-| Withhold `kOffloadedPackets` on a virtual link | It does nothing for kernel VXLAN senders |
+| Withhold `kOffloadedPackets` on a virtual link | Not enough: it does nothing for kernel VXLAN senders |
 | A classifier and `ovsegment0` on every host | It needs an adopted host's privileges |
 | Tell the guest that the checksum is valid | A guest without receive offloads cannot be told, and a corrupt frame would pass |
 | **Complete a checksum whose field has the pseudo-header's sum, and split aggregates in the receiver** | Chosen. It costs `vhost-tcp` 1%, within the error of 1.2% |
@@ -16,4 +16,4 @@ Completing the checksums alone would have passed the old test, but a TCP aggrega
 The receiver then counts more frames than a fast-path sender has sent. The sender takes an excess for late frames, and finds the last one by its TCP sequence number.
 The socket filter could pass the exact size through a map, but it is optional.
 
-A UDP aggregate has its size reported, but like a run of datagrams. [A guest can exploit that](bugs/veth-udp-aggregate-read-as-run.md), as it could before.
+A UDP aggregate has its size reported, but like a run of datagrams. [A guest could exploit that](bugs/veth-udp-aggregate-read-as-run.md), so a host on a veth link also withholds `kOffloadedPackets`.

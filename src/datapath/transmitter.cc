@@ -21,7 +21,7 @@ void Transmitter::add_control_message(wire::Ipv4Address destination, uint8_t lan
   message.build_formats = context_.policy.build_formats;
   message.is_unmanaged = context_.is_unmanaged;
   message.capabilities = wire::kLocalCapabilities | wire::kGenerationBits;
-  if (config.shared_state->has_outdated_classifier) {
+  if (config.shared_state->has_outdated_classifier || !uplink_.accepts_offloaded_packets()) {
     message.capabilities &= ~wire::to_set(wire::Capability::kOffloadedPackets);
   }
   const wire::MutableBytes buffer(&control_buffers_[batch_size_ * context_.get_link_mtu()],

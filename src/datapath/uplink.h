@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 
 #include "protocol/time.h"
@@ -105,6 +106,12 @@ class Uplink {
   virtual uint64_t get_overflow_count() const { return 0; }
   /// The used fraction of the fullest receive queue, or 0 if unknown. It can take a system call.
   virtual double get_receive_queue_usage() const { return 0; }
+
+  /// False if the uplink could take the payload of a classifier's aggregate for tunnel packets.
+  virtual bool accepts_offloaded_packets() const { return true; }
+  /// `predicate` tells whether a host may be sending with kernel VXLAN. Only receive() calls it.
+  using HostPredicate = std::function<bool(wire::Ipv4Address)>;
+  virtual void set_kernel_host_predicate(const HostPredicate& /*predicate*/) {}
 };
 
 }  // namespace overlay::datapath

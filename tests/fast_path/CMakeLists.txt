@@ -10,7 +10,7 @@ add_fleet_tests(fast_path test_address_resolution.py
 add_fleet_tests(fast_path test_path_selection.py test_ordinary_firewall_keeps_the_fast_path
   test_frames_follow_routes_and_neighbors)
 add_fleet_tests(fast_path test_virtual_links.py
-  test_payload_of_a_udp_aggregate_is_not_read_as_a_tunnel_packet)
+  test_forged_tunnel_header_over_a_veth_pair_with_gro)
 
 add_fleet_tests(fast_path test_upgrade.py test_handover_from_the_previous_release)
 add_fleet_tests(fast_path test_path_faults.py test_faults_beside_the_previous_release)

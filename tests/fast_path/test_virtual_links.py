@@ -40,8 +40,6 @@ def create_tap_guest(fleet, host):
 
 def check_udp_aggregate(sender, receiver):
     payload = os.urandom(AGGREGATE_SIZE)
-    # These bytes would begin a second tunnel header, and must not resemble one by chance.
-    payload = payload[:SEGMENT_SIZE - 100] + b"\xff" * 100 + payload[SEGMENT_SIZE:]
     with receiver.enter_namespace():
         server = socket.socket(type=socket.SOCK_DGRAM)
     with sender.enter_namespace():
@@ -55,7 +53,7 @@ def check_udp_aggregate(sender, receiver):
             assert server.recv(AGGREGATE_SIZE) == payload[offset:offset + SEGMENT_SIZE]
 
 
-@pytest.mark.parametrize("is_sender_adopted", [False, True], ids=["kernel_vxlan", "fast_path"])
+@pytest.mark.parametrize("is_sender_adopted", [False, True], ids=["kernel_vxlan", "adopted"])
 def test_tap_port_gets_valid_checksums_over_a_veth_pair(fleet, is_sender_adopted):
     tap_host, sender_host = fleet.create_hosts(2)
     sender = LinuxGuest(sender_host)
@@ -66,21 +64,18 @@ def test_tap_port_gets_valid_checksums_over_a_veth_pair(fleet, is_sender_adopted
     sender.wait_for_ping(receiver.ipv4)
     streams = [DatagramStream(sender, receiver), TcpStream(sender, receiver),
                TcpStream(sender, receiver, address=receiver.ipv6)]
-    if is_sender_adopted:
-        wait_until(lambda: sender_host.get_status()["counters"].get("kernel_sent", 0) >= 1000,
-                   "the kernel has sent 1,000 frames")
     wait_until(lambda: all(stream.received_count > 1 << 20 for stream in streams[1:]),
                "each TCP stream has carried 1 MiB")
     check_udp_aggregate(sender, receiver)
     assert_clean(*streams)
     assert "InCsumErrors" not in receiver.run_shell("nstat --ignore --noupdate")
     assert tap_host.get_status()["counters"].get("drop_malformed", 0) == 0
+    if is_sender_adopted:
+        # The receiver could not tell the fast path's aggregates from runs of datagrams.
+        assert sender_host.get_status()["counters"].get("kernel_sent", 0) == 0
 
 
-@pytest.mark.xfail(reason="a UDP socket reports an inner UDP aggregate as a run of datagrams",
-                   strict=True, raises=AssertionError)
-def test_payload_of_a_udp_aggregate_is_not_read_as_a_tunnel_packet(fleet):
-    tap_host, sender_host = fleet.create_hosts(2)
+def check_forged_tunnel_header(fleet, tap_host, sender_host):
     neighbor, other_tenant = LinuxGuest(sender_host), LinuxGuest(sender_host, vni=200)
     serialize_links(neighbor, other_tenant)
     receiver = create_tap_guest(fleet, tap_host)
@@ -100,3 +95,17 @@ def test_payload_of_a_udp_aggregate_is_not_read_as_a_tunnel_packet(fleet):
                        0, ("10.200.0.99", 9))
         neighbor.wait_for_ping(receiver.ipv4)
         assert not select.select([sniffer], [], [], 0)[0], "a frame has crossed from VNI 200 to 100"
+
+
+def test_payload_of_a_udp_aggregate_is_not_read_as_a_tunnel_packet(fleet):
+    check_forged_tunnel_header(fleet, *fleet.create_hosts(2))
+
+
+@pytest.mark.xfail(reason="GRO can make a run of a kernel's packets, which an aggregate resembles",
+                   strict=True, raises=AssertionError)
+def test_forged_tunnel_header_over_a_veth_pair_with_gro(fleet):
+    tap_host, sender_host = fleet.create_hosts(2)
+    # A veth device uses NAPI only for a peer without TCP segmentation offload.
+    tap_host.run_shell("ethtool -K eth0 gro on")
+    fleet.underlay.run_shell(f"ethtool -K {tap_host.name}-eth0 tso off")
+    check_forged_tunnel_header(fleet, tap_host, sender_host)

@@ -23,10 +23,11 @@ class UnfinishedPacketsTest : public ::testing::TestWithParam<wire::Format> {
   }
 
   /// The datagrams of the finished run. A `segment_size` of 0 stands for a single datagram.
-  static std::vector<Buffer> finish_run(Buffer bytes, size_t segment_size = 0) {
+  static std::vector<Buffer> finish_run(Buffer bytes, size_t segment_size = 0,
+                                        bool may_be_run = true) {
     std::vector<Buffer> storage;
     auto [rest, size] = io::udp::finish_packets(
-        {bytes, segment_size != 0 ? segment_size : bytes.size()}, GetParam(), storage);
+        {bytes, segment_size != 0 ? segment_size : bytes.size()}, GetParam(), may_be_run, storage);
     std::vector<Buffer> datagrams;
     for (; !rest.empty(); rest = rest.subspan(datagrams.back().size())) {
       datagrams.push_back(to_buffer(rest.first(std::min(size, rest.size()))));
@@ -95,6 +96,13 @@ TEST_P(UnfinishedPacketsTest, FrameWhoseLengthsCoverARunDoesNotTakeTheNextDatagr
   const Buffer first = run;
   run.insert(run.end(), second.begin(), second.end());
   EXPECT_EQ(finish_run(run, first.size()), (std::vector{first, second}));
+}
+
+TEST_P(UnfinishedPacketsTest, PayloadOfAKernelHostIsNeverSplitIntoDatagrams) {
+  const Buffer datagram = encapsulate_frame(PacketBuilder(500).add_ethernet().build());
+  Buffer bytes = datagram;
+  bytes.insert(bytes.end(), datagram.begin(), datagram.end());
+  EXPECT_EQ(finish_run(bytes, datagram.size(), /*may_be_run=*/false), std::vector<Buffer>{bytes});
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, UnfinishedPacketsTest, ::testing::ValuesIn(wire::kFormats));

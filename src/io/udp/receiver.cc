@@ -137,13 +137,21 @@ void Receiver::read_socket(size_t max_count) {
   }
 }
 
+// Kernel VXLAN sends no run, and without NAPI, GRO makes none of its packets.
+bool Receiver::may_be_run(const datapath::InboundPacket& packet) const {
+  return wire::is_lane_port(packet.source_port) || !is_kernel_host_ ||
+         (share_filter_ && share_filter_->get_account().has_napi_packets()) ||
+         !is_kernel_host_(packet.source);
+}
+
 void Receiver::finish_messages() {
   split_aggregates_.clear();
   for (size_t index = 0; index < messages_.size(); ++index) {
     auto& [packet, segment_size] = messages_[index];
-    const DatagramRun run = finish_packets(
-        {{buffers_.get() + index * kBufferSize, packet.payload.size()}, segment_size}, format_,
-        split_aggregates_);
+    const size_t size = packet.payload.size();
+    const DatagramRun run =
+        finish_packets({{buffers_.get() + index * kBufferSize, size}, segment_size}, format_,
+                       segment_size < size && may_be_run(packet), split_aggregates_);
     packet.payload = run.bytes;
     segment_size = run.segment_size;
   }

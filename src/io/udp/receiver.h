@@ -27,6 +27,11 @@ class Receiver {
   /// Call before the first packet is received or imported.
   void join_arrival_order(std::shared_ptr<ArrivalOrder> order, uint32_t worker_index);
 
+  /// For a socket on a virtual link. See datapath::Uplink.
+  void set_kernel_host_predicate(const datapath::Uplink::HostPredicate& predicate) {
+    is_kernel_host_ = predicate;
+  }
+
   /// Call it once the socket's SO_REUSEPORT group is complete.
   void start_filter();
   /// Call it at the freeze of a handover.
@@ -76,6 +81,8 @@ class Receiver {
   };
 
   void read_socket(size_t max_count);
+  /// False if a segment size that the socket reports for `packet` is that of an inner aggregate.
+  bool may_be_run(const datapath::InboundPacket& packet) const;
   /// Applies finish_packets() to the messages that read_socket() has just read.
   void finish_messages();
   /// Credits `messages_`, and returns their cost.
@@ -89,6 +96,8 @@ class Receiver {
   common::FileDescriptor socket_;
   wire::Format format_;
   std::optional<ShareFilter> share_filter_;
+  /// Empty unless the link is virtual.
+  datapath::Uplink::HostPredicate is_kernel_host_;
   Mapping buffers_ = map_private_memory(kMessageCount * kBufferSize);
   std::array<Slot, kMessageCount> slots_;
   std::array<mmsghdr, kMessageCount> headers_;

@@ -86,11 +86,11 @@ DatagramRun split_aggregate(wire::Bytes tunnel_header, const Segmenter& segmente
 
 }  // namespace
 
-DatagramRun finish_packets(DatagramRun run, wire::Format format,
+DatagramRun finish_packets(DatagramRun run, wire::Format format, bool may_be_run,
                            std::vector<std::vector<uint8_t>>& storage) {
   if (const wire::Bytes frame = find_inner_frame(run.bytes, format);
       !frame.empty() &&
-      (run.segment_size < run.bytes.size() ? !has_second_tunnel_header(run, format)
+      (run.segment_size < run.bytes.size() ? !may_be_run || !has_second_tunnel_header(run, format)
                                            : frame.size() > kMaxWholePacketSize)) {
     if (const std::optional<Segmenter> segmenter = parse_aggregate(run, frame);
         segmenter && segmenter->get_segment_count() <= kMaxSegmentCount) {
@@ -98,6 +98,7 @@ DatagramRun finish_packets(DatagramRun run, wire::Format format,
                              storage.emplace_back());
     }
   }
+  run.segment_size = may_be_run ? run.segment_size : run.bytes.size();
   for (wire::MutableBytes rest = run.bytes; !rest.empty();) {
     const wire::MutableBytes datagram = rest.first(std::min(run.segment_size, rest.size()));
     if (const wire::MutableBytes frame = find_inner_frame(datagram, format); !frame.empty()) {

@@ -17,8 +17,9 @@ struct DatagramRun {
 };
 
 /// Completes the inner checksums of `run`, which is in `format`, in place. The segments of an inner
-/// aggregate become datagrams in a new element of `storage`. Returns the finished run.
-DatagramRun finish_packets(DatagramRun run, wire::Format format,
+/// aggregate become datagrams in a new element of `storage`. Returns the finished run. Unless it
+/// `may_be_run`, `run` is one tunnel packet, whatever its payload looks like.
+DatagramRun finish_packets(DatagramRun run, wire::Format format, bool may_be_run,
                            std::vector<std::vector<uint8_t>>& storage);
 
 }  // namespace overlay::io::udp

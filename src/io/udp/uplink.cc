@@ -16,6 +16,7 @@
 #include "io/udp/receiver.h"
 #include "io/udp/sender.h"
 #include "io/udp/socket.h"
+#include "io/udp/virtual_link.h"
 
 namespace overlay::io::udp {
 namespace {
@@ -73,12 +74,16 @@ class UdpUplink final : public Uplink {
   bool is_backlog_read(uint64_t token) const override;
   uint64_t get_overflow_count() const override;
   double get_receive_queue_usage() const override;
+  bool accepts_offloaded_packets() const override { return !may_receive_aggregates_; }
+  void set_kernel_host_predicate(const HostPredicate& predicate) override;
 
  private:
   void open_lanes(wire::Ipv4Address address, uint32_t worker_index, ExportReader* reader);
   void read_errors(uint8_t lane);
 
   state::UplinkIdentity identity_;
+  /// A kernel's inner UDP aggregates can reach sockets with UDP_GRO, and no classifier splits them.
+  bool may_receive_aggregates_ = false;
   /// Only worker 0 has them.
   std::optional<KernelSettings> settings_;
   LaneSockets lane_sockets_;
@@ -109,11 +114,11 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
   if (reader != nullptr) {
     check_identity(state.identity(), config);
   }
+  const auto& device = std::get<UdpUplinkConfig>(config.device);
   for (const wire::Format format : wire::kFormats) {
     if (!wire::has_format(config.formats, format)) {
       continue;
     }
-    const auto& device = std::get<UdpUplinkConfig>(config.device);
     const uint16_t port = wire::is_kernel_format(format) ? device.get_vxlan_receive_port()
                                                          : wire::get_udp_port(format);
     common::FileDescriptor socket;
@@ -139,6 +144,8 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
     receivers_[format] =
         std::make_unique<Receiver>(std::move(socket), format, ShareFilter::load_filter());
   }
+  may_receive_aggregates_ = device.segmentation_offload && !device.shares_vxlan_port() &&
+                            is_on_virtual_link(config.address);
   open_lanes(config.address, worker_index, reader);
   if (worker_index == 0) {
     settings_.emplace(config.address);
@@ -155,6 +162,14 @@ void UdpUplink::join_arrival_order(const UplinkConfig& config,
   for (const auto& receiver : receivers_) {
     if (receiver && get_bound_port(receiver->get_socket().get()) == device.vxlan_receive_port) {
       receiver->join_arrival_order(order, worker_index);
+    }
+  }
+}
+
+void UdpUplink::set_kernel_host_predicate(const HostPredicate& predicate) {
+  for (const auto& receiver : receivers_) {
+    if (receiver && may_receive_aggregates_) {
+      receiver->set_kernel_host_predicate(predicate);
     }
   }
 }
