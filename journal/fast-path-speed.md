@@ -1,7 +1,7 @@
 # Where the fast path's time goes
 
 **Problem.** On an idle machine, small frames reach 1.24 times kernel VXLAN's rate per core with one peer, 0.86 with 400 peers and 0.84 behind a firewall.
-The goals are 1.5, 1.5 and 1.0. No small change that closes these gaps was found, and the code is unchanged.
+The goals are 1.5, 1.5 and 1.0. No small change that closes these gaps was found. [The second attempt](#the-second-attempt) has the changes that were made later.
 
 The profiles are from `bench/compare --no-hugepages --repeats 1 --case NAME --profile DIRECTORY`, on Linux 7.3 in a 32-vCPU AMD EPYC virtual machine at load average 60 to 135.
 Each column is one run. The load inflates all times, and the three ratios were 1.21, 0.97 and 0.74 in these runs. Compare the shares, not the totals.
@@ -86,3 +86,40 @@ The gains are estimates from the shares above, applied to the idle machine's rat
 The second change is made: see [the userspace pipeline](userspace-pipeline.md).
 
 All of these together give about 1.2 for 400 peers and 1.4 for one. `adopted-tcp-firewall` and `adopted-tcp-wire` were not profiled.
+
+## The second attempt
+
+These profiles are from a 32-vCPU Intel Xeon virtual machine with Linux 7.3, at load average 50 to 120. It has no hardware counters, and rates there vary by 20% between runs.
+So each change's gain is its share of all samples in the last 2 s of traffic, in alternating runs.
+
+| Share of samples at 292ff587 | `adopted-64` | `adopted-400-peers` | `adopted-64-firewall` | `adopted-tcp` | `adopted-tcp-wire` |
+|---|---|---|---|---|---|
+| The classifier's instructions | 6.0% | 6.4% | 2.0% | 1.4% | 4.5% |
+| Its helpers and lookups | 5.4% | 6.6% | 2.5% | 1.6% | 5.4% |
+| nftables, beyond the kernel's share | 0 | 0.2% | 10.0% | 0.8% | 7.6% |
+| The worker | 2.1% | 12.3% | 1.3% | 1.8% | 5.9% |
+| Ratio in that run | 1.37 | 1.06 | 0.66 | 0.96 | 0.61 |
+| **Roofline**: that ratio without all four rows | 1.58 | 1.42 | 0.78 | 1.02 | 0.80 |
+| Goal | 1.5 | 1.5 | 1.0 | 1.0 | 0.9 |
+
+The rooflines are computed from single runs, and have the noise of their ratios. Three of the five are below their goals. The rest of the time is the generator's system calls and TAP devices,
+the guests' TCP, and the firewall, which both sides pay. For wire-sized Geneve it is also one pass through IP and UDP for each packet, which GRO saves the kernel's VXLAN.
+
+| Change | Case | Share before | After |
+|---|---|---|---|
+| A first rule in `forward` that compares the two ports' device groups, and no flag chains in the mirror | `adopted-64-firewall`, nftables | 15.1%, 15.5% | 13.1%, 12.7% |
+| Prefetch the lanes of 32 records, one link of the chain in each pass | `adopted-400-peers`, the records | 3.5%, 3.8% | 2.5%, 2.9% |
+| Also prefetch `OffloadedLanes` and the ring | The same, against neither | 3.3%, 3.3% | 2.2%, 2.1% |
+| Look up `PathDeliveries` and the port's mode once, and leave the port's egress hook early | `adopted-400-peers`, classifier and helpers | 12.4%, 12.0% | 12.4%, 12.3%: no measurable gain |
+
+The first attempt to prefetch had failed because each record's loads depended on each other. Separate passes let the misses of different records overlap.
+The copy of a path's state [for consistent reports](bulk-tcp-after-a-punt.md#the-dead-path-again) adds a lookup to each packet that goes through the stack. In `adopted-tcp-wire` the classifier and its helpers took 10.3% and 9.4% with it, and 9.0% without.
+The other run without it is not comparable: its worker took 35%, for no traced cause.
+
+| Considered and not built | Reason |
+|---|---|
+| Direct packet access instead of helpers | All copies of all helpers take 1.2%, and only a third of them are reads of headers |
+| Fewer atomic operations | The samples of the classifier cluster behind its ten locked instructions, at about 0.15% each. The ordering rules need most of them |
+| Skip the IP stack if the host's firewall plainly accepts the packets, and redirect to the VXLAN device | An estimated 15% behind a firewall. But the firewall's counters would stop, which the documents and a test promise, and a second queue to the device needs its own ordering rule |
+| Decapsulate wire-sized Geneve at the uplink, and merge it in a veth pair with GRO | An estimated 10%. One receive ring of 256 packets for all CPUs would lose frames |
+| Hook the fragment masks only while `br_netfilter` is on | 6% of `adopted-tcp-wire`. Linux does not announce that setting, so tenants' fragments could mix until the next poll |
