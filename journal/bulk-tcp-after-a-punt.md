@@ -81,3 +81,8 @@ Each run below has the test's two stages, on four cores at a load average of 50 
 | With the reader's wait | 2 of 6 | 400 to 1,700 |
 | Only with the sender's change of e55f2591, which gives frames up only after an unexplained loss | 1 of 10 | |
 | With the reader's wait and the copy | 0 of 6 | About 15 |
+| With all three | 2 of 12, which lost 2 and 3 datagrams. They were not traced | |
+| Also with `skip_early_packets()` | 0 of 12 | |
+
+The mismatches that remained were real: a datagram from another CPU between the segments of the last delivered aggregate. `skip_early_packets()` counts such frames as delivered if the count fits only them.
+The sender still cannot decide if a path dies inside such an overlap, or beside another frame with a copy. That needs the receiver to name more than one frame, so the test keeps its mark.

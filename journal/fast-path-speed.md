@@ -123,3 +123,36 @@ The other run without it is not comparable: its worker took 35%, for no traced c
 | Skip the IP stack if the host's firewall plainly accepts the packets, and redirect to the VXLAN device | An estimated 15% behind a firewall. But the firewall's counters would stop, which the documents and a test promise, and a second queue to the device needs its own ordering rule |
 | Decapsulate wire-sized Geneve at the uplink, and merge it in a veth pair with GRO | An estimated 10%. One receive ring of 256 packets for all CPUs would lose frames |
 | Hook the fragment masks only while `br_netfilter` is on | 6% of `adopted-tcp-wire`. Linux does not announce that setting, so tenants' fragments could mix until the next poll |
+
+### Old against new
+
+These are ratios to kernel VXLAN, on the [fast path](../docs/fast-path.md), from `bench/compare --no-hugepages --seconds 1` on a 32-vCPU AMD EPYC virtual machine with Linux 6.18.
+It ran nothing else, but six cases at a time, each on its own 4 to 8 CPUs. Each cell is the range of three runs, in which the two commits alternated.
+Two hosts use Geneve with tags, and the frame rows are half VXLAN unless their name says otherwise.
+
+| Case | Per core at 292ff587 | At 5baec1fa | In total | Goal |
+|---|---|---|---|---|
+| `adopted-64` | 1.21-1.40 | 1.30-1.36 | 1.33-1.36 | 1.5: missed |
+| `adopted-64-geneve` | 1.16-1.40 | 1.00-1.28 | 0.98-1.41 | 1.5: missed |
+| `adopted-64-vxlan` | 1.14-1.27 | 1.25-1.28 | 1.14-1.35 | 1.5: missed |
+| `adopted-64-firewall` | 0.59-0.63 | 0.69-0.72 | 0.63-0.68 | 1.0: missed |
+| `adopted-400-peers` | 0.43-0.81 | 0.75-0.99 | 0.80-1.16 | 1.5: missed |
+| `adopted-400-peers-geneve` | 0.78-0.99 | 0.48-1.17 | 0.49-1.44 | 1.5: missed |
+| `adopted-400-peers-vxlan` | 1.04-1.10 | 0.97-1.18 | 1.14-1.37 | 1.5: missed |
+| `adopted-400-peers-firewall` | 0.47-0.69 | 0.66-0.71 | 0.72-0.82 | 1.0: missed |
+| `adopted-tcp` | 0.88-0.90 | 0.84-1.00 | 0.84-1.02 | 1.0: missed |
+| `adopted-tcp-vxlan` | 0.75-0.90 | 0.95-0.97 | 0.97-1.01 | 1.0: missed |
+| `adopted-tcp-firewall` | 0.71-0.75 | 0.74-0.83 | 0.79-0.84 | 1.0: missed |
+| `adopted-tcp-wire` | 0.57-0.72 | 0.69-0.78 | 0.42-0.49 | 0.9: missed |
+| `adopted-tcp-wire-vxlan` | 0.97-1.13 | 0.80-1.05 | 0.76-1.03 | 1.0: missed in two runs |
+| `adopted-tcp-8-streams` | 1.04-1.14 | 1.02-1.08 | 1.00-1.06 | 1.0 |
+| `adopted-tcp-8-streams-vxlan` | 1.00-1.07 | 0.92-1.10 | 0.92-1.10 | 1.0: missed in one run |
+| `adopted-tcp-8-streams-wire` | 0.61-0.74 | 0.61-0.71 | 0.25-0.39 | 1.0: missed |
+| `adopted-ping` | 0.95-0.98 | 1.02-1.10 | | 0.95 |
+| `adopted-ping-vxlan` | 0.93-1.22 | 1.07-1.14 | | 0.95 |
+
+The longest stall of a bulk TCP connection was 1.9 to 3.2 ms in a switch, 3.1 to 4.3 ms in a handover, and 8.3 to 17.1 ms in an adoption, which misses the goal of 10 ms in two runs.
+No run had a retransmission timeout.
+
+Only `adopted-64-firewall`, `adopted-tcp-vxlan` and `adopted-ping` have ranges that lie wholly above the old ones, and no change was aimed at the last two. The runs of 1 s include the setup of
+14,000 routes in the 400-peer rows. `adopted-tcp-wire-vxlan` and `adopted-64-geneve` may have become slower: their medians fell from 1.08 to 0.84 and from 1.25 to 1.22, with overlapping ranges. That was not traced.
