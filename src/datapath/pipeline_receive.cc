@@ -274,8 +274,10 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
                                                            uint16_t allowing_rule,
                                                            bool is_admitted) {
   SourceTags tags = {.sender = {.option = header.tags, .allowing_rule = allowing_rule}};
-  if (!moves.get_relay().empty() && (source == nullptr || is_on_unmanaged_host(*source)))
-      [[unlikely]] {
+  // The kernel of a host in its take-over still sends after the tables have listed it as managed.
+  if (!moves.get_relay().empty() &&
+      (source == nullptr || is_on_unmanaged_host(*source) ||
+       (destination != nullptr && !wire::is_lane_port(packet.source_port)))) [[unlikely]] {
     if (handle_relay_frame(packet, header, source, destination)) {
       return;
     }

@@ -231,6 +231,56 @@ TEST_P(StreamAcrossRetirement, ContinuesThroughTheOldHost) {
 
 INSTANTIATE_TEST_SUITE_P(IsBroadcast, StreamAcrossRetirement, ::testing::Bool());
 
+/// The parameters are the delays of the tables of kOldHost and kNewHost in ms, and `is_broadcast`.
+class LaggingTables : public UnmanagedPeer,
+                      public ::testing::WithParamInterface<std::tuple<int, int, bool>> {
+ protected:
+  void publish_entry() {
+    const schema::TableUpdate update = make_update();
+    const auto [old_delay_ms, new_delay_ms, is_broadcast] = GetParam();
+    updates.emplace(fleet.now() + old_delay_ms * 1ms, std::pair(kOldHost, update));
+    updates.emplace(fleet.now() + new_delay_ms * 1ms, std::pair(kNewHost, update));
+  }
+
+  void send_for(Duration duration) {
+    for (const Time end = fleet.now() + duration; fleet.now() < end; advance_time(20ms)) {
+      while (!updates.empty() && updates.begin()->first <= fleet.now()) {
+        const auto [host, update] = updates.extract(updates.begin()).mapped();
+        fleet.get_engine(host).apply_tables(update);
+      }
+      send_from_kernel(std::get<2>(GetParam()) ? wire::kBroadcastMac : new_port.mac, {kOldHost});
+    }
+  }
+
+  std::multimap<Time, std::pair<int, schema::TableUpdate>> updates;
+};
+
+TEST_P(LaggingTables, TheRelayFollowsThePullWithoutLoss) {
+  migrate_guest();
+  send_for(100ms);
+  ASSERT_TRUE(protocol::advance_move(entry, {get_progress()}));
+  protocol::await_acknowledgements(entry, get_address(kOldHost), revision + 1);
+  publish_entry();
+  send_for(6s);
+  ASSERT_TRUE(protocol::advance_relay(entry, {.has_timed_out = true}));
+  publish_entry();
+  send_for(std::get<0>(GetParam()) * 1ms + 100ms);
+  ASSERT_TRUE(protocol::advance_relay(entry, {.is_applied = true}));
+  publish_entry();
+  for (int count = 0; count < 200 && !protocol::advance_move(entry, {get_progress()}); ++count) {
+    send_for(100ms);
+  }
+  ASSERT_EQ(entry.previous_host_address(), 0);
+  publish_entry();
+  send_for(9s);
+  advance_time(100ms);
+  expect_all_delivered();
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, LaggingTables,
+                         ::testing::Combine(::testing::Values(0, 1000, 8000),
+                                            ::testing::Values(0, 1000, 8000), ::testing::Bool()));
+
 class RetiredOldHost : public UnmanagedPeer {
  protected:
   RetiredOldHost() {
@@ -320,6 +370,22 @@ TEST_F(RetiredOldHost, TheRelayContinuesAfterARestartOfEitherHost) {
   }
   expect_all_delivered();
 }
+
+/// The parameter is the host whose tables are the first to list kPeerHost as managed.
+class RelayAcrossTakeOver : public RetiredOldHost, public ::testing::WithParamInterface<int> {};
+
+TEST_P(RelayAcrossTakeOver, UnicastContinuesWhileTheKernelSends) {
+  const schema::TableUpdate update =
+      make_host_update(kPeerHost, /*is_unmanaged=*/false, ++revision);
+  for (const int host : {GetParam(), kOldHost + kNewHost - GetParam()}) {
+    fleet.get_engine(host).apply_tables(update);
+    send_stream(new_port.mac, {kOldHost});
+    advance_time(5s);
+  }
+  expect_all_delivered();
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstHost, RelayAcrossTakeOver, ::testing::Values(kOldHost, kNewHost));
 
 TEST_F(RetiredOldHost, TheRelayEndsWithTheAcknowledgement) {
   advance_relay({.is_acknowledged = true});

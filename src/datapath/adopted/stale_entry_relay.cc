@@ -17,9 +17,14 @@ wire::MacAddress toggle_destination_mask(wire::MacAddress address, wire::Ipv4Add
 
 }  // namespace
 
+bool may_have_relay(const protocol::Placement& placement, wire::Ipv4Address host) {
+  return placement.awaits_acknowledgements() ||
+         (placement.get_current().host == host && placement.get_listed().host != host);
+}
+
 void StaleEntryRelay::on_placement_changing(const Vm& vm, const protocol::Placement& placement) {
   const wire::Ipv4Address address = moves_.get_address();
-  if (placement.awaits_acknowledgements() &&
+  if (may_have_relay(placement, address) &&
       (placement.has_port(address) || placement.has_relay_host(address))) {
     awaiting_vms_.insert(vm.key);
   } else {
@@ -97,16 +102,20 @@ StaleEntryRelay::RelayedFrame StaleEntryRelay::decode_frame(wire::Ipv4Address se
                                                             wire::Bytes frame) const {
   const ValidatedFrame masked = ValidatedFrame::from_bytes(frame);
   const Vm* source = moves_.tables.find_vm({vni, toggle_source_mask(masked.source)});
-  if (source == nullptr || !is_on_unmanaged_host(*source)) {
+  // The tables list a host as managed before its kernel has stopped sending. Only the copies of an
+  // unmanaged host's broadcasts are paired, so another's could arrive twice.
+  if (source == nullptr || source->peer == nullptr ||
+      (wire::is_multicast(masked.destination) && !is_on_unmanaged_host(*source))) {
     return {};
   }
   RelayedFrame relayed = {
       source, {frame, toggle_destination_mask(masked.destination, source->host), source->key.mac}};
   const auto add_destination = [&](const Vm* vm, bool is_relay_host) {
     // This host's tables may be older than those of the VM's previous host.
+    const protocol::Location& listed = vm->placement.get_listed();
+    const wire::Ipv4Address old_host = listed.host == vm->host ? listed.previous_host : listed.host;
     if (vm->port != nullptr &&
-        (is_relay_host || (vm->placement.get_relay_hosts().empty() &&
-                           vm->placement.get_listed().previous_host == sender))) {
+        (is_relay_host || (vm->placement.get_relay_hosts().empty() && old_host == sender))) {
       relayed.destinations.push_back(vm);
     }
   };

@@ -4,6 +4,10 @@
 
 namespace overlay::datapath {
 
+/// True if the VM awaits acknowledgements, or has arrived on `host` since that host's tables. Those
+/// of its old host may then list a relay already.
+bool may_have_relay(const protocol::Placement& placement, wire::Ipv4Address host);
+
 /// An unmanaged host sends to a moved VM's old host until its forwarding entries change. For as
 /// long as the tables list the old host as a relay host, it passes those frames on.
 ///
@@ -21,13 +25,13 @@ class StaleEntryRelay {
 
   explicit StaleEntryRelay(MoveContext& moves) : moves_(moves) {}
 
-  /// True if no VM from or on this host awaits the acknowledgement of an unmanaged host.
+  /// True if may_have_relay() holds for no VM from or on this host.
   bool empty() const { return awaiting_vms_.empty(); }
   void on_placement_changing(const Vm& vm, const protocol::Placement& placement);
   void on_vm_removed(const Vm& vm);
 
-  /// For a packet from the unmanaged host of `source`. Returns false if this host's own ports may
-  /// be meant too. `destination` may be null.
+  /// For a packet from the kernel of the host of `source`. Returns false if this host's own ports
+  /// may be meant too. `destination` may be null.
   bool relay_frame(const InboundPacket& packet, const Vm& source, const Vm* destination,
                    wire::Bytes frame);
   /// For a packet from the managed host `sender`.

@@ -1,5 +1,6 @@
 #include "datapath/adopted/unmanaged_senders.h"
 
+#include "datapath/adopted/stale_entry_relay.h"
 #include "datapath/migration/move_state_fields.h"
 
 namespace overlay::datapath {
@@ -46,7 +47,8 @@ bool UnmanagedSenders::has_detour(const Vm* vm) const {
     return true;
   }
   // A departed port still gets the frames of the hosts that the VM has left before.
-  return vm != nullptr && vm->port != nullptr && vm->placement.awaits_acknowledgements() &&
+  return vm != nullptr && vm->port != nullptr &&
+         may_have_relay(vm->placement, moves_.get_address()) &&
          (vm->host == moves_.get_address() ||
           (vm->port->is_departed && !vm->placement.get_relay_hosts().empty()));
 }
