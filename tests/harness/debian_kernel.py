@@ -82,5 +82,8 @@ def boot_guest(directory, init_script, package, timeout_s):
             "-kernel", directory / "vmlinuz", "-initrd", directory / "initramfs.cpio",
             "-append", "console=ttyS0 quiet panic=-1 no_timer_check", "-serial", "stdio",
             input_text="", timeout_s=timeout_s).stdout
+    except subprocess.TimeoutExpired as error:
+        print((error.stdout or b"").decode(errors="replace"))
+        raise
     finally:
         server.kill()

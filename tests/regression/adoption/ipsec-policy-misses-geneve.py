@@ -8,6 +8,7 @@ both policies exist from the start, and the source port is free.
 """
 
 import socket
+import time
 
 from adoption_setup import AdoptionFleet
 from harness import count_delivered, enter_namespace, poll_until, run_scenario, wait_for_delivery
@@ -18,6 +19,8 @@ ALGORITHMS = f"enc 'ecb(cipher_null)' '' auth 'hmac(sha256)' 0x{'11' * 32}"
 SO_RCVBUFFORCE = 33
 FIRST_LANE_PORT = 61440
 FRAME_COUNT = 20
+# Longer than overlayd holds a frame.
+FALLBACK_TIMEOUT_S = 10
 
 
 def list_directions(fleet):
@@ -52,6 +55,21 @@ def count_clear_packets(capture):
                   and int.from_bytes(packet[36:38], "big") in (4789, 6081))
 
 
+def send_first_frames(sender, receiver):
+    """Returns the numbers that arrive, and the seconds until the last one. The frames wait for the
+    fallback to VXLAN, which first tries Geneve twice from each source port."""
+    receiver.read_frames()
+    start_time, numbers = time.monotonic(), []
+    for number in range(FRAME_COUNT):
+        sender.send_frame(receiver.mac, number)
+        time.sleep(0.002)
+    poll_until(lambda: numbers.extend(receiver.read_sequence_numbers())
+               or len(numbers) >= FRAME_COUNT, FALLBACK_TIMEOUT_S)
+    duration_s = time.monotonic() - start_time
+    time.sleep(0.25)
+    return numbers + receiver.read_sequence_numbers(), duration_s
+
+
 def check_clear_text(fleet, is_control):
     sender, receiver = fleet.create_guests(1, 2)
     fleet.apply_guests(sender, receiver)
@@ -75,18 +93,20 @@ def check_clear_text(fleet, is_control):
     fleet.run_overlayctl("stage", "switched", "--all")
     is_reported = is_control or poll_until(
         lambda: "IPsec policy" in sender.host.get_status()["error"], 30)
-    frame_counts = [count_delivered(sender, receiver, FRAME_COUNT)]
+    first_numbers, duration_s = send_first_frames(sender, receiver)
     if not is_control:
         add_policies(fleet, 6081)
     uses_geneve = poll_until(lambda: count_delivered(sender, receiver, 1) == 1
                              and sender.host.get_status()["counters"]["sent_geneve"] > 0, 60)
-    frame_counts.append(count_delivered(sender, receiver, FRAME_COUNT))
+    frame_count = count_delivered(sender, receiver, FRAME_COUNT)
     clear_count = count_clear_packets(capture)
-    is_correct = all(refusals) and is_reported and uses_geneve and frame_counts == [FRAME_COUNT] * 2
+    is_correct = (all(refusals) and is_reported and first_numbers == list(range(FRAME_COUNT))
+                  and uses_geneve and frame_count == FRAME_COUNT)
     return clear_count > 0 or not is_correct, (
         f"{clear_count} packets were in clear text; take-over refused: {refusals}; the host "
-        f"reported the policy: {is_reported}; {frame_counts} of {FRAME_COUNT} frames arrived "
-        f"without and with a policy for Geneve; Geneve is in use: {uses_geneve}")
+        f"reported the policy: {is_reported}; of {FRAME_COUNT} frames, {first_numbers} arrived "
+        f"after {duration_s:.2f} s without a policy for Geneve, and {frame_count} with one; "
+        f"Geneve is in use: {uses_geneve}")
 
 
 run_on_debian_kernel(*KERNEL_MODULES)
