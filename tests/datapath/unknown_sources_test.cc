@@ -22,10 +22,10 @@ class UnknownSources : public PairTest<STAGE_LEGACY> {
     return update;
   }
 
-  void send_from_kernel(int host, size_t frame_count) {
+  void send_from_kernel(int host, size_t frame_count, uint32_t vni = kVni) {
     for (size_t index = 0; index < frame_count; ++index) {
       sent_frames.push_back(newcomer.make_frame(receiver.mac, 100, sent_frames.size()));
-      Datagram datagram = encapsulate_frame(host, 1, kVxlan, kVni, sent_frames.back());
+      Datagram datagram = encapsulate_frame(host, 1, kVxlan, vni, sent_frames.back());
       datagram.source_port = 40000;
       fleet.inject_datagram(datagram);
     }
@@ -112,6 +112,23 @@ TEST_F(UnknownSources, AFloodFromOneSenderDisplacesNoFrameOfAnother) {
   fleet.apply_tables(make_vm_update(2));
   expect_all_delivered();
   EXPECT_EQ(fleet.get_counter(1, Counter::kDropUnknownSource), 5000);
+}
+
+TEST_F(UnknownSources, AFloodInOneNetworkDisplacesNoFrameOfAnother) {
+  constexpr uint32_t kFloodVni = kVni + 1;
+  constexpr int kFloodingHostCount = 10;
+  constexpr int kFloodFrameCount = 300;
+  fleet.set_network(kFloodVni);
+  for (int host = 2; host < 2 + kFloodingHostCount; ++host) {
+    send_from_kernel(host, kFloodFrameCount, kFloodVni);
+  }
+  sent_frames.clear();
+  send_from_kernel(2, 10);
+  fleet.apply_tables(make_vm_update(2));
+  expect_all_delivered();
+  fleet.advance(3s);
+  EXPECT_EQ(fleet.get_counter(1, Counter::kDropUnknownSource),
+            kFloodingHostCount * kFloodFrameCount);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@ namespace overlay::datapath {
 namespace {
 
 constexpr protocol::Duration kHoldTime = protocol::kMaxPacketLifetime;
-/// A sender that exceeds its share takes nothing from the others.
+/// For each network of a sender. One that exceeds its share takes nothing from the others.
 constexpr size_t kMaxSenderByteCount = 256 << 10;
 constexpr size_t kMaxTotalByteCount = 8 * kMaxSenderByteCount;
 
@@ -13,23 +13,37 @@ size_t get_charged_size(const InboundPacket& packet) {
   return std::max<size_t>(packet.payload.size(), 1024);
 }
 
+template <typename Key>
+size_t get_byte_count(const absl::flat_hash_map<Key, size_t>& byte_counts, const Key& key) {
+  const auto entry = byte_counts.find(key);
+  return entry != byte_counts.end() ? entry->second : 0;
+}
+
+template <typename Key>
+void subtract_bytes(absl::flat_hash_map<Key, size_t>& byte_counts, const Key& key, size_t size) {
+  if ((byte_counts[key] -= size) == 0) {
+    byte_counts.erase(key);
+  }
+}
+
 }  // namespace
 
 bool UnknownSources::hold_packet(const InboundPacket& packet, VmKey source, bool is_admitted) {
   const size_t size = get_charged_size(packet);
-  if (!has_reporting_host_ || total_byte_count_ + size > kMaxTotalByteCount ||
-      tables_.find_network(source.vni) == nullptr) {
+  if (!has_reporting_host_ || tables_.find_network(source.vni) == nullptr) {
     return false;
   }
   if (const auto removal = removal_times_.find(source);
       removal != removal_times_.end() && time_.now - removal->second < kHoldTime) {
     return false;
   }
-  size_t& byte_count = byte_counts_[packet.source];
-  if (byte_count + size > kMaxSenderByteCount) {
+  const std::pair share(packet.source, source.vni);
+  if (get_byte_count(share_byte_counts_, share) + size > kMaxSenderByteCount ||
+      !free_capacity(source.vni, size)) {
     return false;
   }
-  byte_count += size;
+  share_byte_counts_[share] += size;
+  network_byte_counts_[source.vni] += size;
   total_byte_count_ += size;
   HeldPacket& held = packets_.emplace_back(HeldPacket{
       packet, {packet.payload.begin(), packet.payload.end()}, source, time_.now, is_admitted});
@@ -60,7 +74,7 @@ std::vector<UnknownSources::HeldPacket> UnknownSources::follow_update(
       waiting.push_back(std::move(held));
       continue;
     }
-    return_share(held.packet);
+    return_share(held);
     if (is_outdated) {
       ++counters_[kDropUnknownSource];
     } else {
@@ -77,16 +91,36 @@ protocol::Time UnknownSources::get_deadline() const {
 
 void UnknownSources::drop_expired_packets() {
   for (; time_.now >= get_deadline(); packets_.pop_front()) {
-    return_share(packets_.front().packet);
+    return_share(packets_.front());
     ++counters_[kDropUnknownSource];
   }
 }
 
-void UnknownSources::return_share(const InboundPacket& packet) {
-  total_byte_count_ -= get_charged_size(packet);
-  if ((byte_counts_[packet.source] -= get_charged_size(packet)) == 0) {
-    byte_counts_.erase(packet.source);
+bool UnknownSources::free_capacity(uint32_t vni, size_t size) {
+  while (total_byte_count_ + size > kMaxTotalByteCount) {
+    const auto largest = std::max_element(network_byte_counts_.begin(), network_byte_counts_.end(),
+                                          [](const auto& first, const auto& second) {
+                                            return std::pair(first.second, first.first) <
+                                                   std::pair(second.second, second.first);
+                                          });
+    if (largest->second <= get_byte_count(network_byte_counts_, vni) + size) {
+      return false;
+    }
+    const auto newest = std::find_if(packets_.rbegin(), packets_.rend(), [&](const auto& held) {
+      return held.source.vni == largest->first;
+    });
+    return_share(*newest);
+    packets_.erase(std::prev(newest.base()));
+    ++counters_[kDropUnknownSource];
   }
+  return true;
+}
+
+void UnknownSources::return_share(const HeldPacket& held) {
+  const size_t size = get_charged_size(held.packet);
+  total_byte_count_ -= size;
+  subtract_bytes(share_byte_counts_, {held.packet.source, held.source.vni}, size);
+  subtract_bytes(network_byte_counts_, held.source.vni, size);
 }
 
 }  // namespace overlay::datapath

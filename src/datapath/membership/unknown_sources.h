@@ -35,7 +35,10 @@ class UnknownSources {
   void drop_expired_packets();
 
  private:
-  void return_share(const InboundPacket& packet);
+  /// Drops the newest packets of networks that hold more than `vni`, until `size` bytes are free.
+  /// Returns false if that is not enough.
+  bool free_capacity(uint32_t vni, size_t size);
+  void return_share(const HeldPacket& held);
 
   const EngineTime& time_;
   Counters& counters_;
@@ -43,8 +46,10 @@ class UnknownSources {
   bool has_reporting_host_ = false;
   /// In the order of their arrival.
   std::deque<HeldPacket> packets_;
-  /// By sender.
-  absl::flat_hash_map<wire::Ipv4Address, size_t> byte_counts_;
+  /// By sender and VNI.
+  absl::flat_hash_map<std::pair<wire::Ipv4Address, uint32_t>, size_t> share_byte_counts_;
+  /// By VNI.
+  absl::flat_hash_map<uint32_t, size_t> network_byte_counts_;
   size_t total_byte_count_ = 0;
   /// The last packets of a removed VM must not pass as those of a successor with its address.
   std::map<VmKey, protocol::Time> removal_times_;
