@@ -193,7 +193,8 @@ void Steering::remove_classifier(Netlink& netlink) {
   const bool is_filter_removed = io::wait_for_mirror_removal(std::chrono::seconds(1));
   for (const Link& link : netlink.list_links()) {
     if (link.name != kSegmenterOutputName) {
-      if (is_filter_removed && link.master_ifindex != 0) {
+      // A port that has left its bridge would pass the next adoption's filter, without programs.
+      if (is_filter_removed) {
         leave_attachment_group(link.ifindex);
       }
       detach_program(link.ifindex, kIngressSite);

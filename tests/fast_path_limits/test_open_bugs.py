@@ -169,6 +169,26 @@ def test_new_port_with_a_reused_ifindex_is_blocked_while_overlayd_is_down(fleet)
     assert "group 20310" not in host.run_shell("ip link show")
 
 
+def test_port_that_was_off_its_bridge_at_a_hand_back_is_blocked_like_a_new_one(fleet):
+    [host] = fleet.create_hosts(1)
+    sender, receiver, other_tenant = TapGuest(host), TapGuest(host), TapGuest(host, vni=200)
+    fleet.apply_inventory()
+    host.take_over()
+    host.stop_daemon()
+    host.run_shell(f"ip link set {other_tenant.port} nomaster")
+    host.hand_back()
+    fleet.run_overlayctl("vm", "remove", other_tenant.name)
+    host.take_over()
+    host.stop_daemon()
+    host.run_shell(f"ip link set {other_tenant.port} master br100")
+    wait_until(lambda: "state forwarding" in host.run_shell(f"ip -d link show {other_tenant.port}"),
+               f"the bridge forwards to {other_tenant.port}")
+    stream = FrameStream(sender, receiver, destination_mac=BROADCAST_MAC)
+    wait_until(lambda: stream.received_count >= 100, "100 broadcasts have arrived")
+    stream.finish_stream()
+    assert other_tenant.read_sequence_numbers() == []
+
+
 @mark_open_bug("only take-over looks for chains that see the masked addresses of fragments")
 def test_late_prerouting_chain_is_named_in_the_hosts_error(fleet):
     host = create_adopted_pair(fleet)[0].host
