@@ -629,13 +629,16 @@ std::vector<FdbEntry> Netlink::list_secondary_addresses() {
 void Netlink::add_fdb_entry(const FdbEntry& entry) {
   const int flags =
       NLM_F_CREATE | (entry.mac == 0 || (entry.mac >> 40 & 1) != 0 ? NLM_F_APPEND : NLM_F_REPLACE);
-  check_netlink_result(send_fdb_request(socket_.get(), RTM_NEWNEIGH, flags, entry),
-                       "add the forwarding entry for " + common::format_mac(entry.mac));
+  // A guest's port can be deleted at any time, and its entries end with it.
+  if (const int result = send_fdb_request(socket_.get(), RTM_NEWNEIGH, flags, entry);
+      result != -NLE_NODEV) {
+    check_netlink_result(result, "add the forwarding entry for " + common::format_mac(entry.mac));
+  }
 }
 
 void Netlink::remove_fdb_entry(const FdbEntry& entry) {
   if (const int result = send_fdb_request(socket_.get(), RTM_DELNEIGH, 0, entry);
-      result != -NLE_OBJ_NOTFOUND) {
+      result != -NLE_OBJ_NOTFOUND && result != -NLE_NODEV) {
     check_netlink_result(result,
                          "remove the forwarding entry for " + common::format_mac(entry.mac));
   }

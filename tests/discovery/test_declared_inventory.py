@@ -1,8 +1,10 @@
 """The agent and take-over, while a cloud edits the inventory itself."""
 
+import fcntl
 import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from harness import FrameStream, Layout, LinuxGuest, TapGuest, wait_until
 from scripted_cloud import wait_for_agents
@@ -69,6 +71,21 @@ def test_agent_writes_entries_while_a_take_over_waits(fleet):
         finally:
             h1.daemon.send_signal(signal.SIGCONT)
     take_over.result()
+
+
+def test_port_that_is_deleted_during_a_hand_back_does_not_stop_it(fleet):
+    [host] = fleet.create_hosts(1)
+    guest = TapGuest(host)
+    fleet.apply_inventory()
+    host.take_over()
+    with ThreadPoolExecutor() as executor, open(f"/run/netns/{host.name}") as entry_lock:
+        # The command lists the ports, and then waits for this lock.
+        fcntl.flock(entry_lock, fcntl.LOCK_EX)
+        hand_back = executor.submit(host.hand_back)
+        wait_until(lambda: "-> FLOCK" in Path("/proc/locks").read_text(), "hand-back waits")
+        guest.delete_guest()
+    hand_back.result()
+    assert host.get_owner() == "kernel"
 
 
 def has_flood_entry(host):
