@@ -12,10 +12,11 @@ add_fleet_tests(fast_path test_path_selection.py test_ordinary_firewall_keeps_th
 add_fleet_tests(fast_path test_virtual_links.py
   test_forged_tunnel_header_over_a_veth_pair_with_gro)
 
-add_fleet_tests(fast_path test_upgrade.py test_handover_from_the_previous_release)
+add_fleet_tests(fast_path test_upgrade.py test_handover_from_the_previous_release
+  test_handover_to_the_previous_release)
 add_fleet_tests(fast_path test_path_faults.py test_faults_beside_the_previous_release)
 set(upgrade_tests fast_path_handover_from_the_previous_release
-  fast_path_faults_beside_the_previous_release)
+  fast_path_handover_to_the_previous_release fast_path_faults_beside_the_previous_release)
 set_tests_properties(${upgrade_tests} PROPERTIES FIXTURES_REQUIRED previous_release)
 set_property(TEST ${upgrade_tests} APPEND PROPERTY LABELS upgrade)
 set_property(TEST ${upgrade_tests} APPEND PROPERTY

@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 
 from harness import DatagramStream, LinuxGuest, TcpStream
-from path_checks import adopt_host, assert_clean, assert_fast_path, sample_counters, set_stage
+from path_checks import (adopt_host, assert_clean, assert_fast_path, create_adopted_pair,
+                         sample_counters, serialize_links, set_stage)
 
 
 # A virtual link passes aggregates and unfinished checksums, and a wire does not.
@@ -30,3 +31,15 @@ def test_handover_from_the_previous_release(fleet, offloads):
     for host in hosts:
         assert_fast_path(host, "geneve")
     assert_clean(*streams)
+
+
+@pytest.mark.xfail(reason="a handover to 0.4.0 repeats or loses frames of a fast-path sender, "
+                   "in most runs", strict=False, raises=AssertionError)
+def test_handover_to_the_previous_release(fleet):
+    sender, receiver = create_adopted_pair(fleet)
+    serialize_links(sender, receiver)
+    stream = DatagramStream(sender, receiver)
+    assert_fast_path(sender.host, "vxlan", directions=["sent"])
+    receiver.host.hand_over(bin_directory=Path(os.environ["PREVIOUS_RELEASE"]))
+    sample_counters(sender.host, ["sent"])
+    assert_clean(stream)
