@@ -100,8 +100,9 @@ def check_clear_text(fleet, is_control):
                              and sender.host.get_status()["counters"]["sent_geneve"] > 0, 60)
     frame_count = count_delivered(sender, receiver, FRAME_COUNT)
     clear_count = count_clear_packets(capture)
-    is_correct = (all(refusals) and is_reported and first_numbers == list(range(FRAME_COUNT))
-                  and uses_geneve and frame_count == FRAME_COUNT)
+    # The underlay's veth pairs have a queue per CPU, so the order is not judged.
+    is_correct = (all(refusals) and is_reported and uses_geneve and frame_count == FRAME_COUNT
+                  and sorted(first_numbers) == list(range(FRAME_COUNT)))
     return clear_count > 0 or not is_correct, (
         f"{clear_count} packets were in clear text; take-over refused: {refusals}; the host "
         f"reported the policy: {is_reported}; of {FRAME_COUNT} frames, {first_numbers} arrived "
