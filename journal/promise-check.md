@@ -50,7 +50,7 @@ The judge allows it only for adopted senders, because it never did for the other
 
 ### Changes to the check after it had failed
 
-The failed runs still count as failed. **A review by someone who did not write these changes was requested, and had not been made when this was written.**
+The failed runs still count as failed. An [independent review](test-review-cutover.md) has since narrowed four of the excuses. The counts above are from before it.
 
 | Change | After seed | Source |
 |---|---|---|

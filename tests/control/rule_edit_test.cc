@@ -199,10 +199,15 @@ TEST_F(RuleEditTest, AddedVmNamesAnOldHostOnlyIfItsGuestHasRunThere) {
   apply_edit("add { hosts { name: 'b' address: 0xC0000202 } }");
   const auto replace_vm = [&](const std::string& host, int guest_id) {
     apply_edit("remove_vm: 'web-1'");
-    apply_edit("add { vms { network: 'shop' host: '" + host +
-               "' vm { name: 'web-1' mac: 0x020000000001 guest_mtu: 1500 guest_id: " +
-               std::to_string(guest_id) + " } } }");
-    return inventory_.find_vm("web-1")->origin_host_address();
+    const std::string addition =
+        "add { vms { network: 'shop' host: '" + host +
+        "' vm { name: 'web-1' mac: 0x020000000001 guest_mtu: 1500 guest_id: " +
+        std::to_string(guest_id) + " } } }";
+    apply_edit(addition);
+    const uint32_t origin = inventory_.find_vm("web-1")->origin_host_address();
+    apply_edit(addition);
+    EXPECT_EQ(inventory_.find_vm("web-1")->origin_host_address(), origin);
+    return origin;
   };
   EXPECT_EQ(replace_vm("b", 0), 0);
   EXPECT_EQ(replace_vm("a", 7), 0);

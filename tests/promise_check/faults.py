@@ -11,7 +11,8 @@ import shutil
 import signal
 
 from edits import Editor
-from fleet import CONTROL_ADDRESSES, get_runtime_directory, is_stopped, read_timeslice_counts
+from fleet import (CONTROL_ADDRESSES, get_runtime_directory, list_stopped_threads,
+                   read_timeslice_counts)
 from moves import Migrator
 from plan import CONTROLLER_NAMES, ETCD_NAMES, PATH_DELAYS_US
 from rollout import Rollout
@@ -103,7 +104,7 @@ class Faults:
                 await fleet.hand_over(host)
             elif name == "pause":
                 drop_count = await fleet.count_receive_drops(host)
-                await self._pause_process(f"h{host}", duration_s)
+                start_ns = await self._pause_process(f"h{host}", duration_s)
                 if fleet.get_uplink(host) == "af-xdp":
                     self._tasks.create_task(fleet.record_overflow_end(host))
                 keys["has_overflowed"] = await fleet.count_receive_drops(host) > drop_count
@@ -118,16 +119,22 @@ class Faults:
             fleet.add_event(name, start_ns, host=host, **keys)
 
     async def _pause_process(self, name, duration_s):
-        """Returns once the kernel has run each thread again, which can be 8 ms after SIGCONT."""
+        """Returns the last time at which no thread had stopped. It does so once the kernel has run
+        each thread again, which can be 8 ms after SIGCONT."""
         process = self._fleet.processes[name]
+        start_ns = poll_ns = self._get_time_ns()
         process.send_signal(signal.SIGSTOP)
-        while not is_stopped(process.pid):
+        while process.pid not in (thread_ids := list_stopped_threads(process.pid)):
+            if not thread_ids:
+                start_ns = poll_ns
             await asyncio.sleep(0.001)
+            poll_ns = self._get_time_ns()
         await asyncio.sleep(duration_s)
         timeslice_counts = read_timeslice_counts(process.pid)
         process.send_signal(signal.SIGCONT)
         while timeslice_counts.items() & read_timeslice_counts(process.pid).items():
             await asyncio.sleep(0.001)
+        return start_ns
 
     async def _run_underlay_faults(self, generator):
         names = self._shuffle_forever(generator, UNDERLAY_FAULT_NAMES)

@@ -45,9 +45,14 @@ def read_timeslice_counts(pid):
     return timeslice_counts
 
 
-def is_stopped(pid):
+def list_stopped_threads(pid):
     """SIGSTOP has no effect while the thread that takes it waits in the kernel, as for a lock."""
-    return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].startswith("T")
+    thread_ids = []
+    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if path.read_text().rpartition(") ")[2].startswith("T"):
+                thread_ids.append(int(path.parent.name))
+    return thread_ids
 
 
 def get_host_directory(host):

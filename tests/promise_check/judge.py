@@ -69,6 +69,7 @@ class Judge:
         self._peers = [[peer.index for peer in record.plan.list_peers(vm)] for vm in self._vms]
         self._sent = {row[1:3]: row for row in iterate_rows(record.sent, SENT_ROW_LENGTH)}
         self._arrivals, self._signals, self._suspected = {}, {}, set()
+        self._second_port_copies = set()
         self._policy = Policy(self._vms, self._events)
         self._unmanaged_intervals = [list_unmanaged_intervals(self._events, record.plan, host)
                                      for host in record.plan.hosts]
@@ -137,29 +138,44 @@ class Judge:
                     self._suspected.add((source, number))
                 else:
                     self._signals.setdefault((source, number), (time_ns, value))
-            elif receiver not in (self._peers[source] if row[3] == BROADCAST else [row[3]]):
-                self._check_flooded_copy(row, receiver, time_ns)
-            elif (source, number, receiver) in self._arrivals:
-                if not has_overlap(self._get_way(source, receiver).second_ports, row[0],
-                                   self._arrivals[source, number, receiver]):
-                    self._report("P6 duplicated", row, receiver)
             else:
-                self._arrivals[source, number, receiver] = time_ns
-                self._policy.add_arrival(row, receiver, time_ns)
                 if value != row[6]:
                     self._report("P6 corrupted", row, receiver)
-                flow = (source, receiver, row[3], row[4])
-                if number > highest_numbers.get(flow, -1):
-                    highest_numbers[flow] = number
-                elif not has_overlap(self._get_way(source, receiver).unmanaged_moves, row[0],
-                                     time_ns):
-                    self._report("P3 reordered", row, receiver,
-                                 f", after frame {highest_numbers[flow]}")
+                self._check_frame(row, receiver, time_ns, highest_numbers)
+
+    def _check_frame(self, row, receiver, time_ns, highest_numbers):
+        source, number = row[1:3]
+        if receiver not in (self._peers[source] if row[3] == BROADCAST else [row[3]]):
+            self._check_flooded_copy(row, receiver, time_ns)
+        elif (source, number, receiver) in self._arrivals:
+            if not self._claim_second_port_copy(row, receiver,
+                                                self._arrivals[source, number, receiver]):
+                self._report("P6 duplicated", row, receiver)
+        else:
+            self._arrivals[source, number, receiver] = time_ns
+            self._policy.add_arrival(row, receiver, time_ns)
+            flow = (source, receiver, row[3], row[4])
+            if number > highest_numbers.get(flow, -1):
+                highest_numbers[flow] = number
+            elif not has_overlap(self._get_way(source, receiver).unmanaged_moves, row[0],
+                                 time_ns):
+                self._report("P3 reordered", row, receiver,
+                             f", after frame {highest_numbers[flow]}")
+
+    def _claim_second_port_copy(self, row, receiver, arrival_ns):
+        """Returns whether a move's second port explains this copy: one for each broadcast."""
+        key = (*row[1:3], receiver)
+        if (row[3] != BROADCAST or key in self._second_port_copies
+                or not has_overlap(self._get_way(row[1], receiver).second_ports, row[0],
+                                   arrival_ns)):
+            return False
+        self._second_port_copies.add(key)
+        return True
 
     def _check_flooded_copy(self, row, receiver, time_ns):
         """A Linux bridge floods a unicast frame within its network, where the rules still apply."""
         way = self._get_way(row[1], receiver)
-        if receiver == row[1] and has_overlap(way.second_ports, row[0], time_ns):
+        if receiver == row[1] and self._claim_second_port_copy(row, receiver, time_ns):
             return
         if (receiver not in self._peers[row[1]]
                 or self._vms[receiver].host not in self._record.plan.kernel_hosts):

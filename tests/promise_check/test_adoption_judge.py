@@ -58,6 +58,8 @@ TAKE_OVERS = [make_event("take_over", 1, 2, host=host, is_finished=True)
               for host in PLAN.kernel_hosts]
 REQUEST, REQUEST_ARRIVAL = send(0, time_s=3), receive(0, time_s=3.001)
 REPLY, REPLY_ARRIVAL = send(1, -1, SERVER, CLIENT), receive(1, SERVER, CLIENT)
+FLOOD = send(destination=None)
+FLOOD_ARRIVALS = [receive(receiver=vm) for vm in PLAN.list_peers(CLIENT) if SERVER_TAG in vm.tags]
 AT_HOST_STACK = (convert_to_ns(10.001), SERVER.host, KIND_HOST_STACK, CLIENT.index, 1, 0)
 SIGNAL = (convert_to_ns(10.1), CLIENT.index, KIND_TOO_BIG, CLIENT.index, 1, 1450)
 VHOST_FRAME = send(1, EDITED_PORT_FLOW, VHOST_NEIGHBOR, time_s=20, ip_size=1451)
@@ -99,23 +101,43 @@ CASES = {
         hand_back(SERVER), move_vm(SERVER, 9.9)]),
     "lost after a move from an unmanaged host": (LOST, [send()], [], [
         hand_back(SERVER), move_vm(SERVER, 8.7)]),
-    "repeated before a move": ("P6 duplicated", [send()], [receive(), receive()], [
+    "lost after such a move in its sender's pause": (None, [send()], [], [
+        hand_back(SERVER), move_vm(SERVER, 8.7), make_event("pause", 8, 9.5, host=CLIENT.host)]),
+    "lost after such a move in another host's pause": (LOST, [send()], [], [
+        hand_back(SERVER), move_vm(SERVER, 8.7),
+        make_event("pause", 8, 9.5, host=PLAN.vhost_hosts[0])]),
+    "repeated before a move": ("P6 duplicated", [FLOOD], [*FLOOD_ARRIVALS, receive()], [
         move_vm(SERVER, 10.1)]),
-    "repeated before a move from an unmanaged host": (None, [send()], [receive(), receive()], [
-        hand_back(SERVER), move_vm(SERVER, 10.1)]),
-    "repeated after a move from an unmanaged host": (
+    "repeated before a move from an unmanaged host": (
+        None, [FLOOD], [*FLOOD_ARRIVALS, receive()], [hand_back(SERVER), move_vm(SERVER, 10.1)]),
+    "repeated twice before a move from an unmanaged host": (
+        "P6 duplicated", [FLOOD], [*FLOOD_ARRIVALS, receive(), receive()],
+        [hand_back(SERVER), move_vm(SERVER, 10.1)]),
+    "changed at the second port": (
+        "P6 corrupted", [FLOOD], [*FLOOD_ARRIVALS, receive(checksum=0)],
+        [hand_back(SERVER), move_vm(SERVER, 10.1)]),
+    "unicast repeated before a move from an unmanaged host": (
         "P6 duplicated", [send()], [receive(), receive()],
+        [hand_back(SERVER), move_vm(SERVER, 10.1)]),
+    "repeated after a move from an unmanaged host": (
+        "P6 duplicated", [FLOOD], [*FLOOD_ARRIVALS, receive()],
         [hand_back(SERVER), move_vm(SERVER, 9.9)]),
-    "returned to its sender in a move": ("P2 misdelivered", [send()], [
-        receive(), receive(receiver=CLIENT, time_s=11)], [move_vm(CLIENT, 10.9)]),
-    "returned to its sender in a move from an unmanaged host": (None, [send()], [
-        receive(), receive(receiver=CLIENT, time_s=11)],
+    "returned to its sender in a move": ("P2 misdelivered", [FLOOD], [
+        *FLOOD_ARRIVALS, receive(receiver=CLIENT, time_s=11)], [move_vm(CLIENT, 10.9)]),
+    "returned to its sender in a move from an unmanaged host": (None, [FLOOD], [
+        *FLOOD_ARRIVALS, receive(receiver=CLIENT, time_s=11)],
+        [hand_back(CLIENT), move_vm(CLIENT, 10.9)]),
+    "unicast returned to its sender in a move from an unmanaged host": (
+        "P2 misdelivered", [send()], [receive(), receive(receiver=CLIENT, time_s=11)],
         [hand_back(CLIENT), move_vm(CLIENT, 10.9)]),
     "changed": ("P6 corrupted", [send()], [receive(checksum=0)], [hand_back(SERVER)]),
     "delayed by a hand-back": (DELAYED, [send()], [receive(time_s=10.5)], [
         change_owner("hand_back", SERVER, 9, 11)]),
     "delayed by a hand-back after a partition": (None, [send()], [receive(time_s=10.5)], [
         change_owner("hand_back", CLIENT, 7, 11), make_event("partition", 7, 8, pairs=FORWARD)]),
+    "delayed by a hand-back long after a partition": (
+        DELAYED, [send(time_s=20)], [receive(time_s=20.5)],
+        [change_owner("hand_back", CLIENT, 7, 21), make_event("partition", 7, 8, pairs=FORWARD)]),
     "delayed by a hand-back after another pair's partition": (
         DELAYED, [send()], [receive(time_s=10.5)],
         [change_owner("hand_back", CLIENT, 7, 11),
@@ -127,6 +149,8 @@ CASES = {
     "flooded past a rule": (BYPASSED, [send()], [receive(), receive(receiver=NEIGHBOR)], []),
     "flooded by an unmanaged host": (None, [send()], [receive(), receive(receiver=NEIGHBOR)], [
         hand_back(NEIGHBOR)]),
+    "changed in a flooded copy": ("P6 corrupted", [send()], [
+        receive(), receive(receiver=NEIGHBOR, checksum=0)], [hand_back(NEIGHBOR)]),
     "at an adopted host's stack": ("P2 host stack", [send()], [receive(), AT_HOST_STACK], []),
     "at an unmanaged host's stack": (None, [send()], [receive(), AT_HOST_STACK], [
         hand_back(SERVER)]),

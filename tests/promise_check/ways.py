@@ -93,12 +93,14 @@ def list_residences(events, vm):
         for move in select_events(events, "cancelled_move") if move["vm"] == vm.index]
 
 
-def list_unmanaged_moves(events, plan, vm):
+def list_unmanaged_moves(events, plan, vm, way_outages):
     """Returns each move from or to an unmanaged host, with the time until which hosts follow it.
 
-    They need the control plane and the agents for that, so any outage prolongs it.
+    They need the control plane and the agents for that, whose outages prolong it as `way_outages`
+    do.
     """
-    outages = select_events(events, *OUTAGE_TYPES, "control", "agent")
+    outages = sorted(select_events(events, "control", "agent") + way_outages,
+                     key=lambda event: event["start_ns"])
     intervals = []
     for move in select_events(events, "move"):
         if move["vm"] == vm.index and any(
@@ -189,9 +191,12 @@ class Way:
         self._losses += [(start_ns, end_ns, "timeout")
                          for start_ns, end_ns in merge_intervals(outages, GUEST_RECOVERY_NS)
                          if end_ns - start_ns >= MIN_TIMEOUT_NS]
-        arrivals = list_unmanaged_moves(events, plan, destination)
+        way_outages = [event for event in select_events(events, *OUTAGE_TYPES)
+                       if any(self._find_contacts(event))]
+        arrivals = list_unmanaged_moves(events, plan, destination, way_outages)
         self.unmanaged_moves = [(move["stop_ns"], end_ns) for move, end_ns
-                                in list_unmanaged_moves(events, plan, source) + arrivals]
+                                in list_unmanaged_moves(events, plan, source, way_outages)
+                                + arrivals]
         # As with kernel VXLAN, the new port queues the frames that the old one still delivers.
         self.second_ports = [(move["start_ns"], move["stop_ns"]) for move, _ in arrivals]
         self._losses += [(*interval, "move from or to an unmanaged host")
@@ -200,8 +205,10 @@ class Way:
         self.connection_resets += [(move["stop_ns"], end_ns) for move, end_ns in arrivals]
         self.connection_resets += [loss for loss in self._losses if loss[2] == "timeout"]
         # A new owner waits 2 s for a peer that missed a probe, and then paces the held frames.
+        # The event of a wave or of a repeated command can last for a minute beyond that.
         delays += [(max(start_ns, event["start_ns"]),
-                    event["end_ns"] + (PACED_RELEASE_NS if event.get("is_in_wave") else 0))
+                    min(event["end_ns"] + (PACED_RELEASE_NS if event.get("is_in_wave") else 0),
+                        end_ns + DETECTION_NS + PACED_RELEASE_NS))
                    for event in select_events(events, "take_over", "hand_back")
                    if event["host"] in self.list_hosts(event["start_ns"], event["end_ns"])[0]
                    for start_ns, end_ns in partitions_and_dead_paths
