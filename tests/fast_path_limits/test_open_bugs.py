@@ -1,6 +1,7 @@
 """Expected failures. A failed precondition raises SetupError, which no marker accepts."""
 
 import select
+import signal
 import socket
 import struct
 import sys
@@ -13,7 +14,8 @@ from harness import (DatagramStream, FrameStream, Layout, LinuxGuest, Namespace,
 from harness.guest import BROADCAST_MAC, ETHER_TYPE
 
 sys.path.append(str(Path(__file__).parents[1] / "discovery"))
-from scripted_cloud import create_reporting_hosts, get_error, wait_for_vm  # noqa: E402
+from scripted_cloud import (create_reporting_hosts, get_error, wait_for_vm,  # noqa: E402
+                            write_domain)
 
 UDP_SEGMENT = 103
 SEGMENT_SIZE = 1400
@@ -187,6 +189,28 @@ def test_port_that_was_off_its_bridge_at_a_hand_back_is_blocked_like_a_new_one(f
     wait_until(lambda: stream.received_count >= 100, "100 broadcasts have arrived")
     stream.finish_stream()
     assert other_tenant.read_sequence_numbers() == []
+
+
+@pytest.mark.xfail(reason="the new ports of a host share one queue, which a flood fills unless "
+                   "overlayd reads it in time", strict=False, raises=AssertionError)
+def test_flood_from_a_new_port_drops_no_first_frame_of_another_tenant(fleet):
+    [host] = create_reporting_hosts(fleet, 1, adopted_count=1)
+    receiver, flood_receiver = TapGuest(host), TapGuest(host, vni=200)
+    for guest in (receiver, flood_receiver):
+        write_domain(host, guest)
+        wait_for_vm(fleet, guest.mac)
+    host.agent.send_signal(signal.SIGSTOP)
+    sender, flooder = TapGuest(host), TapGuest(host, vni=200)
+    for number in range(20):
+        sender.send_frame(receiver.mac, number)
+        for _ in range(5000):
+            flooder.send_frame(flood_receiver.mac, 0, frame_size=1500)
+    write_domain(host, sender)
+    host.agent.send_signal(signal.SIGCONT)
+    wait_for_vm(fleet, sender.mac)
+    numbers = []
+    poll_until(lambda: numbers.extend(receiver.read_sequence_numbers()) or len(numbers) >= 20, 5)
+    assert numbers == list(range(20))
 
 
 @mark_open_bug("only take-over looks for chains that see the masked addresses of fragments")
