@@ -94,6 +94,7 @@ class Pipeline final : private MoveForwarder, private NeighborRequests::Forwarde
   void send_to_host(Vm& source, Peer& peer, const ValidatedFrame& frame) override;
   void send_to_vm(Vm& source, Vm& destination, const ValidatedFrame& frame) override;
   void watch_answers(VmKey requester, protocol::Time end_time) override;
+  void on_locations_learned() override { release_unknown_sources({}); }
   void on_location_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply) override {
     gateway_sources.on_location_reply(sender, reply);
   }

@@ -12,6 +12,13 @@ namespace {
 constexpr uint8_t kEcnCongestionExperienced = 3;
 constexpr uint8_t kEcnCapable1 = 1;
 
+/// True if `source` may have moved to `sender`. A host that takes this one for
+/// unmanaged sends without a grant, and names the VM's location only in its reply to a refusal.
+bool may_have_missed_move(const Context& context, const Vm& source, const Peer& sender) {
+  return !sender.is_unmanaged() && source.peer != nullptr &&
+         (context.is_unmanaged || !is_on_unmanaged_host(source));
+}
+
 }  // namespace
 
 size_t Pipeline::poll_uplink() {
@@ -274,7 +281,7 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
                                                            uint16_t allowing_rule,
                                                            bool is_admitted) {
   SourceTags tags = {.sender = {.option = header.tags, .allowing_rule = allowing_rule}};
-  // The kernel of a host in its take-over still sends after the tables have listed it as managed.
+  // The source port shows a kernel also if the tables have missed the hand-back of its host.
   if (!moves.get_relay().empty() &&
       (source == nullptr || is_on_unmanaged_host(*source) ||
        (destination != nullptr && !wire::is_lane_port(packet.source_port)))) [[unlikely]] {
@@ -301,8 +308,9 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
   if (peer == nullptr) [[unlikely]] {
     peer = tables.find_peer(packet.source);
     if (peer == nullptr || source == nullptr || !source->placement.may_send_from(packet.source)) {
+      const bool is_first_attempt = !is_admitted;
       // The path did carry the frame, so it counts in the lane's digest.
-      if (peer != nullptr && !is_admitted) {
+      if (peer != nullptr && is_first_attempt) {
         is_admitted = peer->on_frame_received(packet, header.frame) &&
                       responder.accepts(peer->get_inbound(), packet.format);
         // A VM that is newer than the tables may not know that its destination has left.
@@ -316,6 +324,11 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
         return;
       }
       const bool is_late = source != nullptr && source->placement.has_left(packet.source);
+      if (source != nullptr && is_first_attempt && is_admitted && !is_late &&
+          may_have_missed_move(context, *source, *peer) &&
+          unknown_sources.hold_packet(packet, source->key, is_admitted)) {
+        return;
+      }
       ++context.counters[is_late ? kDropLateAfterMove : kDropUnknownSource];
       return;
     }
@@ -381,10 +394,10 @@ void Pipeline::release_unknown_sources(const schema::TableUpdate& update) {
     if (wire::TunnelHeader header; decode_packet(held.packet, header)) {
       context.counters[get_format_counter(kReceivedVxlan, held.packet.format)] +=
           held.is_admitted ? 1 : 0;
-      receive_frame(
-          held.packet, header, tables.find_vm(held.source),
-          tables.find_vm({header.vni, ValidatedFrame::from_bytes(header.frame).destination}),
-          SenderTags().allowing_rule, held.is_admitted);
+      const ValidatedFrame frame = ValidatedFrame::from_bytes(header.frame);
+      receive_frame(held.packet, header, tables.find_vm({header.vni, frame.source}),
+                    tables.find_vm({header.vni, frame.destination}), SenderTags().allowing_rule,
+                    held.is_admitted);
       ports.flush();
     }
   }

@@ -32,6 +32,7 @@ TEST_F(Isolation, AHostCannotSendAsAnotherHostsVm) {
     fleet.inject_datagram(
         encapsulate_frame(source_host, 1, kVxlan, kVni, sender.make_frame(receiver.mac)));
   }
+  fleet.advance(3s);
   EXPECT_EQ(fleet.get_counter(1, Counter::kDropUnknownSource), 2);
   EXPECT_THAT(receiver.received_frames, IsEmpty());
 }

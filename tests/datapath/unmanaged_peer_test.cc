@@ -372,9 +372,9 @@ TEST_F(RetiredOldHost, TheRelayContinuesAfterARestartOfEitherHost) {
 }
 
 /// The parameter is the host whose tables are the first to list kPeerHost as managed.
-class RelayAcrossTakeOver : public RetiredOldHost, public ::testing::WithParamInterface<int> {};
+class RelayAcrossOwnerChange : public RetiredOldHost, public ::testing::WithParamInterface<int> {};
 
-TEST_P(RelayAcrossTakeOver, UnicastContinuesWhileTheKernelSends) {
+TEST_P(RelayAcrossOwnerChange, UnicastContinuesIfTablesListTheSenderAsManaged) {
   const schema::TableUpdate update =
       make_host_update(kPeerHost, /*is_unmanaged=*/false, ++revision);
   for (const int host : {GetParam(), kOldHost + kNewHost - GetParam()}) {
@@ -385,7 +385,7 @@ TEST_P(RelayAcrossTakeOver, UnicastContinuesWhileTheKernelSends) {
   expect_all_delivered();
 }
 
-INSTANTIATE_TEST_SUITE_P(FirstHost, RelayAcrossTakeOver, ::testing::Values(kOldHost, kNewHost));
+INSTANTIATE_TEST_SUITE_P(FirstHost, RelayAcrossOwnerChange, ::testing::Values(kOldHost, kNewHost));
 
 TEST_F(RetiredOldHost, TheRelayEndsWithTheAcknowledgement) {
   advance_relay({.is_acknowledged = true});
@@ -637,6 +637,41 @@ TEST_F(UnmanagedPeer, TheDrainOfAHostWithoutIcmpErrorsTimesOut) {
   old_link.delay = 80ms;
   old_link.sends_errors = false;
   EXPECT_LT(send_across_move(), 250ms);
+}
+
+/// The hosts of the move take kPeerHost for unmanaged. Its overlayd has tables without the move.
+class LaggingReceiver : public ArmedMove {
+ protected:
+  void send_after_arrival(bool is_unmanaged_in_own_tables) {
+    schema::TableUpdate update = make_host_update(kPeerHost, is_unmanaged_in_own_tables, 1);
+    schema::Vm& earlier_entry = *update.add_vms() = entry;
+    earlier_entry.clear_next_host_address();
+    earlier_entry.clear_next_version();
+    fleet.get_engine(kPeerHost).apply_tables(update);
+    for (const int host : {kOldHost, kNewHost}) {
+      fleet.get_engine(host).apply_tables(
+          make_host_update(kPeerHost, /*is_unmanaged=*/true, revision));
+    }
+    fleet.get_link(kPeerHost, kNewHost).delays = {10ms, 10ms};
+    fleet.advance(1s);
+    migrate_guest();
+    for (int index = 0; index < 200; ++index, fleet.advance(2ms)) {
+      sent_frames.push_back(
+          new_port.make_frame(index % 2 == 0 ? peer.mac : wire::kBroadcastMac, 100, index));
+      fleet.send_frame(new_port, sent_frames.back());
+    }
+    fleet.advance(3s);
+  }
+};
+
+TEST_F(LaggingReceiver, GetsAMovedVmsFirstFramesInItsTakeOver) {
+  send_after_arrival(/*is_unmanaged_in_own_tables=*/true);
+  EXPECT_TRUE(peer.received_frames == sent_frames) << peer.received_frames.size();
+}
+
+TEST_F(LaggingReceiver, GetsAMovedVmsFirstFramesInItsHandBack) {
+  send_after_arrival(/*is_unmanaged_in_own_tables=*/false);
+  EXPECT_TRUE(peer.received_frames == sent_frames) << peer.received_frames.size();
 }
 
 TEST_F(ArmedMove, ASenderThatMissedTheAdoptionWaitsForTheRoundTripOfASlowPath) {

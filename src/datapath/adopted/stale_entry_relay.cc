@@ -102,8 +102,8 @@ StaleEntryRelay::RelayedFrame StaleEntryRelay::decode_frame(wire::Ipv4Address se
                                                             wire::Bytes frame) const {
   const ValidatedFrame masked = ValidatedFrame::from_bytes(frame);
   const Vm* source = moves_.tables.find_vm({vni, toggle_source_mask(masked.source)});
-  // The tables list a host as managed before its kernel has stopped sending. Only the copies of an
-  // unmanaged host's broadcasts are paired, so another's could arrive twice.
+  // The relay host may have other tables about the owner of the source's host. Only the copies of
+  // an unmanaged host's broadcasts are paired, so another's could arrive twice.
   if (source == nullptr || source->peer == nullptr ||
       (wire::is_multicast(masked.destination) && !is_on_unmanaged_host(*source))) {
     return {};

@@ -30,7 +30,8 @@ void subtract_bytes(absl::flat_hash_map<Key, size_t>& byte_counts, const Key& ke
 
 bool UnknownSources::hold_packet(const InboundPacket& packet, VmKey source, bool is_admitted) {
   const size_t size = get_charged_size(packet);
-  if (!has_reporting_host_ || tables_.find_network(source.vni) == nullptr) {
+  const bool has_entry = tables_.find_vm(source) != nullptr;
+  if (!(has_reporting_host_ || has_entry) || tables_.find_network(source.vni) == nullptr) {
     return false;
   }
   if (const auto removal = removal_times_.find(source);
@@ -45,8 +46,13 @@ bool UnknownSources::hold_packet(const InboundPacket& packet, VmKey source, bool
   share_byte_counts_[share] += size;
   network_byte_counts_[source.vni] += size;
   total_byte_count_ += size;
-  HeldPacket& held = packets_.emplace_back(HeldPacket{
-      packet, {packet.payload.begin(), packet.payload.end()}, source, time_.now, is_admitted});
+  HeldPacket& held =
+      packets_.emplace_back(HeldPacket{packet,
+                                       {packet.payload.begin(), packet.payload.end()},
+                                       source,
+                                       time_.now,
+                                       is_admitted,
+                                       has_entry});
   held.packet.payload = held.bytes;
   return true;
 }
@@ -65,12 +71,15 @@ std::vector<UnknownSources::HeldPacket> UnknownSources::follow_update(
   std::vector<HeldPacket> released;
   std::deque<HeldPacket> waiting;
   for (HeldPacket& held : packets_) {
+    const Vm* source = tables_.find_vm(held.source);
     // The VNI may be another network's now.
     const bool is_outdated =
-        time_.now - held.received_at >= kHoldTime ||
+        time_.now - held.received_at >= kHoldTime || (held.had_entry && source == nullptr) ||
         tables_.find_network(held.source.vni) == nullptr ||
         std::ranges::count(update.networks(), held.source.vni, &schema::Network::vni) != 0;
-    if (!is_outdated && tables_.find_vm(held.source) == nullptr) {
+    const bool is_listed = source != nullptr &&
+                           (!held.had_entry || source->placement.may_send_from(held.packet.source));
+    if (!is_outdated && !is_listed) {
       waiting.push_back(std::move(held));
       continue;
     }

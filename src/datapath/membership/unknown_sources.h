@@ -1,6 +1,7 @@
 // Where hosts report their ports, a VM sends before every host has its entry: an unmanaged host
 // holds no frame, and the hosts apply a revision at different times. So the packets from an unknown
-// address wait here for the tables that list it, and are then judged like any other.
+// address wait here for the tables that list it, and are then judged like any other. The first
+// packets from a VM's new host wait likewise for its location.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -21,14 +22,17 @@ class UnknownSources {
     protocol::Time received_at;
     /// Its sender was a peer, which has accepted its format and counted it.
     bool is_admitted;
+    /// The tables listed `source`, but on another host.
+    bool had_entry;
   };
 
   UnknownSources(const EngineTime& time, Counters& counters, const Tables& tables)
       : time_(time), counters_(counters), tables_(tables) {}
 
-  /// Returns false if the caller must drop `packet`, whose frame has the address `source`.
+  /// Returns false if the caller must drop `packet`, whose frame is from `source`.
   bool hold_packet(const InboundPacket& packet, VmKey source, bool is_admitted);
-  /// Call after the tables have applied `update`. Returns the packets whose source they now list.
+  /// Call after the tables have applied `update`, which is empty if they have learned a location.
+  /// Returns the packets whose source they now list.
   std::vector<HeldPacket> follow_update(const schema::TableUpdate& update);
 
   protocol::Time get_deadline() const;

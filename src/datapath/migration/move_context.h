@@ -28,6 +28,8 @@ class MoveForwarder {
   /// it.
   virtual void deliver_released_frame(wire::Ipv4Address sender, VmKey destination_key,
                                       wire::Bytes frame) = 0;
+  /// The tables have got a location from another host, and the moves have followed them.
+  virtual void on_locations_learned() = 0;
   virtual void on_location_reply(wire::Ipv4Address sender, const wire::MoveMessage& reply) = 0;
 };
 

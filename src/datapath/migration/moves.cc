@@ -367,6 +367,7 @@ void Moves::learn_location(VmKey key, const protocol::Location& location) {
         {RecordKind::kMove, key.vni, key.mac, location.get_version()},
         make_location_message(key, location).SerializeAsString());
     moves_.tables.learn_location(key, location, *this);
+    has_learned_location_ = true;
   }
 }
 
@@ -376,6 +377,9 @@ std::vector<MoveEvent> Moves::apply_events() {
   }
   if (!changed_vnis_.empty()) {
     follow_tables();
+  }
+  if (std::exchange(has_learned_location_, false)) {
+    moves_.forwarder.on_locations_learned();
   }
   moves_.ports.flush();
   moves_.shared.on_events_applied(moves_.engine.config.worker_index, events_.size(),

@@ -125,6 +125,8 @@ class Moves final : public VmListener, public MessageHandler {
   /// The networks of which a VM has changed since follow_tables().
   std::set<uint32_t> changed_vnis_;
   bool has_snapshot_ = false;
+  /// Since the last apply_events().
+  bool has_learned_location_ = false;
   /// Taken from the shared state, and applied once the uplink's backlog has been read.
   std::vector<MoveEvent> events_;
   std::optional<uint64_t> backlog_token_;
