@@ -128,6 +128,9 @@ one object through the pipeline would save is about 12%, so that was again not b
 
 With the whole heap in huge pages (`glibc.malloc.hugetlb=1`), 400 peers gained 8% in the median of six alternating pairs of runs. It would cost the memory goals, and was not adopted.
 
+On an AMD EPYC machine with a busy hypervisor, three runs of the kept changes were slower than 292ff587 in the median, except at 400 peers. At a similar distance from the generator,
+the size mix and 1,400 bytes were about equal, but 64 bytes had 4.3 to 5.2 in nine runs against 5.5 and 6.2. A comparison with each change reverted exceeded its timeout and gave no result, so the cause is unknown.
+
 ## Next changes
 
 | Change | Estimated gain |
