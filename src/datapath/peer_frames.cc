@@ -361,7 +361,8 @@ void Peer::on_repair_request(paths::Retransmission request) {
   if (repair_sender_ != nullptr && request.stream_id() == repair_sender_->get_stream_id() &&
       wire::has_sequence_option(protocol::get_format(request.path()))) {
     tracker_.on_repair_request(request.path(), context_.now);
-    repair_sender_->on_request(std::move(request));
+    const bool may_lack_unnumbered_frame = tracker_.has_unnumbered_copy(request.path());
+    repair_sender_->on_request(std::move(request), may_lack_unnumbered_frame);
     schedule_now();
   } else {
     request.set_is_refused(true);

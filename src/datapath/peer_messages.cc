@@ -184,7 +184,7 @@ void Peer::on_lease_reply(wire::ControlMessage reply, const paths::Status& statu
       repair_sender_->on_lease_reply(status, request_time);
     }
     const DeliveryTracker::LeaseVerdict verdict =
-        tracker_.on_lease_reply(status, request_time, context_.now);
+        tracker_.on_lease_reply(status, reply.cookie, request_time, context_.now);
     is_conclusive &= verdict.undecided_paths == 0;
     // Numbered frames can wait behind a gap while later ones are counted.
     protocol::visit_paths(repair_sender_ == nullptr ? verdict.drained_paths : 0, [&](PathId path) {
@@ -210,8 +210,8 @@ void Peer::on_marker_reply(const wire::ControlMessage& reply, const paths::Statu
   // The kernel of an unmanaged host delivers frames that its overlayd does not see.
   if (status.last_frames_size() == 1 && status.last_frames(0).path() == path &&
       !reply.is_unmanaged && !is_fenced) {
-    verdict = tracker_.on_marker_report(status.last_frames(0), protocol::get_request_time(reply),
-                                        context_.now);
+    verdict = tracker_.on_marker_report(status.last_frames(0), reply.cookie,
+                                        protocol::get_request_time(reply), context_.now);
   }
   lanes_.edit_path(path).on_marker_reply(reply, is_fenced, session_, context_.get_link_mtu(),
                                          context_.now, verdict);

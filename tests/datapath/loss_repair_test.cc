@@ -85,6 +85,42 @@ TEST_F(LossRepairTest, LastNumberedFrameIsRepairedAmidFramesOfAnotherNetwork) {
   EXPECT_EQ(plain_receiver.received_frames, plain_frames);
 }
 
+TEST_F(LossRepairTest, RepairsAfterAPartitionCostAnotherNetworkNoFrame) {
+  for (const bool is_numbered_frame_last : {false, true}) {
+    forward_link.blocked_formats = return_link.blocked_formats = wire::kAllFormats;
+    for (int count = 0; count < 5; ++count, fleet.advance(2ms)) {
+      send_frame();
+      send_plain_frame();
+    }
+    if (is_numbered_frame_last) {
+      send_frame();
+    }
+    fleet.advance(1s);
+    forward_link.blocked_formats = return_link.blocked_formats = 0;
+    expect_all_delivered();
+    EXPECT_TRUE(plain_receiver.received_frames == plain_frames)
+        << plain_receiver.received_frames.size() << " of " << plain_frames.size();
+    send_stream(3s, 10ms);
+  }
+}
+
+TEST_F(LossRepairTest, FrameFromBeforeLossRepairWasEnabledDoesNotFollowARepair) {
+  set_loss_repair(false);
+  fleet.advance(10ms);
+  forward_link.blocked_formats = return_link.blocked_formats = wire::kAllFormats;
+  send_frame();
+  sent_frames.pop_back();
+  fleet.advance(1ms);
+  set_loss_repair(true);
+  send_frame(200);
+  fleet.advance(1ms);
+  send_plain_frame();
+  fleet.advance(1s);
+  forward_link.blocked_formats = return_link.blocked_formats = 0;
+  expect_all_delivered();
+  EXPECT_EQ(plain_receiver.received_frames, plain_frames);
+}
+
 TEST_F(LossRepairTest, FenceAfterAnOvertakenRepairThatWasTooBigKeepsItsSignal) {
   send_frame(1400);
   fleet.advance(100ms);

@@ -36,6 +36,23 @@ TEST_P(PartitionTest, LastFramesOfABurstAreSentAgain) {
   expect_all_delivered();
 }
 
+TEST_P(PartitionTest, ReorderingJustBeforeItCostsNoLaterFrame) {
+  send_stream(1s, 10ms, packet_size);
+  forward_link.blocked_formats = wire::kAllFormats;
+  send_frame(packet_size);
+  const Datagram late_datagram = find_tenant_frames(kGeneve).back();
+  forward_link.blocked_formats = 0;
+  send_frame(packet_size);
+  set_partitioned(true);
+  fleet.advance(200us);
+  fleet.inject_datagram(late_datagram);
+  std::swap(sent_frames.back(), sent_frames.end()[-2]);
+  fleet.advance(5ms);
+  send_stream(outage, 10ms, packet_size);
+  set_partitioned(false);
+  expect_all_delivered();
+}
+
 INSTANTIATE_TEST_SUITE_P(Outages, PartitionTest,
                          ::testing::Combine(::testing::Values(200, 500, 1000, 2000, 2900, 4500),
                                             ::testing::Values(100, 1400)));

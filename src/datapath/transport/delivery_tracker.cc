@@ -29,6 +29,8 @@ constexpr int kMaxQuoteSearchCount = 4096;
 constexpr Duration kOffloadReorderTime = 1ms;
 /// A frame that a marker has not found may be in a kernel's queue for this long, without a fault.
 constexpr Duration kOffloadQueueTime = 20ms;
+/// The frames from the time of an older reading of the receiver's clock are not sent again.
+constexpr Duration kMaxReadingAge = 2 * kMaxHoldTime;
 
 /// False if `packet` can only get a too-big signal on a path with `path_mtu`.
 bool can_deliver(const SentPacket& packet, size_t path_mtu) {
@@ -122,6 +124,17 @@ std::optional<Time> DeliveryTracker::find_send_time(PathId path, wire::Bytes quo
     packet = packet->next;
   }
   return std::nullopt;
+}
+
+bool DeliveryTracker::has_unnumbered_copy(PathId path) const {
+  const SentRing* ring = find_ring(path);
+  const SentPacket* packet =
+      ring != nullptr ? ring->find_packet_after(lanes_.get_path(path).get_drained_until(session_))
+                      : nullptr;
+  while (packet != nullptr && (!packet->has_body() || packet->encapsulation->has_loss_repair)) {
+    packet = packet->next;
+  }
+  return packet != nullptr;
 }
 
 size_t DeliveryTracker::get_byte_count() const {
@@ -301,7 +314,8 @@ Time DeliveryTracker::find_ambiguous_time(const PathLog& log, const DeliveryRepo
 }
 
 bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& report,
-                                          Time last_delivery, bool is_final, Time arrival_time) {
+                                          Time last_delivery, bool is_final, Time arrival_time,
+                                          Time overtaking_limit) {
   SentRing& ring = log.ring;
   advance_time(log.offloaded_at,
                report.is_offloaded() && ring.tail != nullptr ? ring.tail->sent_at : kDistantPast);
@@ -314,9 +328,10 @@ bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& re
   uint32_t early_count = 0;
   if (!ring.base_count || *ring.base_count + position->ring_frame_count != report.get_count()) {
     early_count = count_early_frames(log, report, *position);
-    advance_time(log.ambiguous_until, find_ambiguous_time(log, report, *position));
-    const SizeLosses::Evidence evidence =
-        explain_mismatch(log, report, *position, last_delivery, arrival_time);
+    advance_time(log.ambiguous_until,
+                 std::min(find_ambiguous_time(log, report, *position), overtaking_limit));
+    const SizeLosses::Evidence evidence = explain_mismatch(
+        log, report, *position, std::min(last_delivery, overtaking_limit), arrival_time);
     for (SentPacket* packet = ring.head; packet != &last; packet = packet->next) {
       size_losses_.add_packet(report.get_path(), *packet, evidence);
     }
@@ -342,7 +357,22 @@ bool DeliveryTracker::acknowledge_packets(PathLog& log, const DeliveryReport& re
   return true;
 }
 
+Time DeliveryTracker::get_latest_delivery(wire::Cookie cookie, Duration idle_time) const {
+  Time latest_time = protocol::kNever;
+  for (const ClockReading& reading : {last_reading_, reading_before_silence_}) {
+    const uint64_t interval_ns =
+        static_cast<uint64_t>(cookie.time_ns) - static_cast<uint64_t>(reading.cookie.time_ns);
+    if (cookie.incarnation != 0 && cookie.incarnation == reading.cookie.incarnation &&
+        interval_ns <= static_cast<uint64_t>(kMaxReadingAge.count())) {
+      const Duration delay = std::max(Duration(interval_ns) - idle_time, Duration{});
+      latest_time = std::min(latest_time, reading.received_at + protocol::add_drift_margin(delay));
+    }
+  }
+  return latest_time;
+}
+
 DeliveryTracker::LeaseVerdict DeliveryTracker::on_lease_reply(const paths::Status& status,
+                                                              wire::Cookie cookie,
                                                               Time request_time, Time now) {
   visit_paths(logged_paths_, [&](PathId path) { logs_[path]->ring.prefetch_for_report(); });
   if (std::exchange(count_seed_, status.count_seed()) != status.count_seed()) {
@@ -388,7 +418,8 @@ DeliveryTracker::LeaseVerdict DeliveryTracker::on_lease_reply(const paths::Statu
                                log.mismatched_at < log.ring.head->sent_at - kPathTimeout &&
                                log.overtaken_until == kDistantPast && report.is_complete(log.ring);
       acknowledge_packets(log, report, protocol::get_latest_time(get_idle_time(path), now),
-                          /*is_final=*/false, request_time - get_idle_time(path));
+                          /*is_final=*/false, request_time - get_idle_time(path),
+                          get_latest_delivery(cookie, get_idle_time(path)));
       verdict.drained_paths |= is_complete && log.ring.head == nullptr ? to_path_set(path) : 0;
     }
     if (report.has_key() || report.is_offloaded()) {
@@ -401,6 +432,10 @@ DeliveryTracker::LeaseVerdict DeliveryTracker::on_lease_reply(const paths::Statu
           log.ring.tail != nullptr ? to_path_set(path) : 0;
     }
   }
+  if (now - kPathTimeout > last_reading_.received_at) {
+    reading_before_silence_ = last_reading_;
+  }
+  last_reading_ = {cookie, now};
   return verdict;
 }
 
@@ -441,7 +476,8 @@ std::optional<protocol::MissingFrame> DeliveryTracker::find_missing_frame(const 
 }
 
 protocol::MarkerVerdict DeliveryTracker::on_marker_report(const paths::LastFrame& last_frame,
-                                                          Time marker_time, Time now) {
+                                                          wire::Cookie cookie, Time marker_time,
+                                                          Time now) {
   const DeliveryReport report(last_frame);
   const protocol::Path& path = lanes_.get_path(report.get_path());
   PathLog& log = get_log(report.get_path());
@@ -455,8 +491,11 @@ protocol::MarkerVerdict DeliveryTracker::on_marker_report(const paths::LastFrame
   if (follows_all_frames) {
     discard_ambiguous_packets(log, report);
   }
+  const Duration idle_time =
+      std::chrono::microseconds(std::min<uint64_t>(last_frame.idle_us(), kMaxReadingAge / 1us));
   const bool is_found =
-      acknowledge_packets(log, report, follows_all_frames ? marker_time : now, follows_all_frames);
+      acknowledge_packets(log, report, follows_all_frames ? marker_time : now, follows_all_frames,
+                          /*arrival_time=*/kDistantPast, get_latest_delivery(cookie, idle_time));
 
   if (const Time time = std::min(log.ambiguous_until, marker_time);
       ring.head != nullptr && ring.head->sent_at <= time) {

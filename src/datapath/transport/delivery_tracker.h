@@ -53,6 +53,8 @@ class DeliveryTracker {
   /// When the path's unacknowledged frame was sent that begins with `quote`, as an ICMP error has
   /// it.
   std::optional<protocol::Time> find_send_time(protocol::PathId path, wire::Bytes quote) const;
+  /// True if a fence of `path` could repeat a frame of a network without `loss_repair`.
+  bool has_unnumbered_copy(protocol::PathId path) const;
   /// The memory of all rings.
   size_t get_byte_count() const;
   /// The paths on which a fence could discard a frame that would not be sent again.
@@ -121,12 +123,12 @@ class DeliveryTracker {
     /// Those frames are so recent that only another reply can tell.
     protocol::PathSet undecided_paths = 0;
   };
-  /// Frees the packets that `status` acknowledges.
-  LeaseVerdict on_lease_reply(const paths::Status& status, protocol::Time request_time,
-                              protocol::Time now);
+  /// Frees the packets that `status` acknowledges. `cookie` has the receiver's time of `status`.
+  LeaseVerdict on_lease_reply(const paths::Status& status, wire::Cookie cookie,
+                              protocol::Time request_time, protocol::Time now);
   /// Settles the packets before the marker of `marker_time`. If the last of them are missing, they
   /// stay for a fence, unless none fits the path or LaneTable::should_repeat() is false.
-  protocol::MarkerVerdict on_marker_report(const paths::LastFrame& last_frame,
+  protocol::MarkerVerdict on_marker_report(const paths::LastFrame& last_frame, wire::Cookie cookie,
                                            protocol::Time marker_time, protocol::Time now);
   /// Passes the frames of a fenced path that certainly were not delivered, and that were sent after
   /// `resend_start`, to `on_loss`, oldest first. It frees all the path's packets. No delivered
@@ -156,6 +158,12 @@ class DeliveryTracker {
     kVerified,
     /// Frames in the ring may have been delivered and counted in place of lost ones.
     kUnverified,
+  };
+
+  /// The receiver's clock had the time of `cookie` no later than `received_at`.
+  struct ClockReading {
+    wire::Cookie cookie;
+    protocol::Time received_at = protocol::kDistantPast;
   };
 
   /// What add_packet() uses shares the first cache line.
@@ -207,9 +215,14 @@ class DeliveryTracker {
   static std::optional<Position> find_position(const PathLog& log, const DeliveryReport& report,
                                                protocol::Time last_delivery, bool is_final);
   /// Frees the packets up to the last delivered frame. Returns false if that is unknown. A request
-  /// that was sent at `arrival_time` would have arrived together with that frame.
+  /// that was sent at `arrival_time` would have arrived together with that frame. No frame that has
+  /// overtaken it was sent after `overtaking_limit`.
   bool acknowledge_packets(PathLog& log, const DeliveryReport& report, protocol::Time last_delivery,
-                           bool is_final, protocol::Time arrival_time = protocol::kDistantPast);
+                           bool is_final, protocol::Time arrival_time = protocol::kDistantPast,
+                           protocol::Time overtaking_limit = protocol::kNever);
+  /// The latest local time of a delivery `idle_time` before `cookie`, or kNever. It counts from an
+  /// earlier lease reply, so that an outage since the delivery adds no margin for clock drift.
+  protocol::Time get_latest_delivery(wire::Cookie cookie, protocol::Duration idle_time) const;
   /// The frames behind `position` that have overtaken it in a kernel, and so are counted already.
   static uint32_t count_early_frames(const PathLog& log, const DeliveryReport& report,
                                      const Position& position);
@@ -240,6 +253,9 @@ class DeliveryTracker {
   uint32_t count_seed_ = 0;
   /// Later frames have reached no process with an earlier seed.
   protocol::Time count_seed_received_at_ = protocol::kDistantPast;
+  /// Those of the last lease reply, and of the last one before an interval without replies.
+  ClockReading last_reading_;
+  ClockReading reading_before_silence_;
   /// The receiver cannot name their last frames.
   protocol::PathSet unidentified_paths_ = 0;
   protocol::PathSet logged_paths_ = 0;

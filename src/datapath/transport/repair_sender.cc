@@ -116,7 +116,12 @@ bool RepairSender::on_tail_lost(PathId path, const SentPacket& copy) {
   free_copies(state, state.next_number);
   state.first_unrepeated = state.next_number;
   state.boundary = {state.next_number, state.next_number};
-  return !copy.encapsulation->has_loss_repair || copy.sent_at > state.overtaken_until;
+  const Network* network = environment_.tables.find_network(copy.encapsulation->source.vni);
+  const bool may_have_repairs =
+      copy.encapsulation->has_loss_repair ||
+      (network != nullptr &&
+       (network->has_loss_repair || network->loss_repair_ended_at > copy.sent_at));
+  return !may_have_repairs || copy.sent_at > state.overtaken_until;
 }
 
 void RepairSender::on_lease_reply(const paths::Status& status, Time request_time) {
@@ -212,7 +217,7 @@ std::deque<RepairSender::Repair> RepairSender::list_repairs(paths::Retransmissio
   return repairs;
 }
 
-void RepairSender::on_request(paths::Retransmission request) {
+void RepairSender::on_request(paths::Retransmission request, bool may_lack_unnumbered_frame) {
   if (request.is_unsynchronized()) {
     answer_synchronization(std::move(request));
     return;
@@ -250,7 +255,8 @@ void RepairSender::on_request(paths::Retransmission request) {
       free_copies(other, other.next_number);
     }
   }
-  answers_.push_back({std::move(request), std::move(repairs), context_.now});
+  answers_.push_back(
+      {std::move(request), std::move(repairs), context_.now, may_lack_unnumbered_frame});
 }
 
 bool RepairSender::is_repairable(PathId path, const Repair& repair) const {
@@ -300,7 +306,8 @@ void RepairSender::send_segments(const paths::Retransmission& request, const Pre
   }
 }
 
-void RepairSender::send_repair(const paths::Retransmission& request, const Repair& repair) {
+void RepairSender::send_repair(const Answer& answer, const Repair& repair) {
+  const paths::Retransmission& request = answer.end;
   PathState& state = get_state(request.path());
   const Encapsulation& encapsulation = *repair.encapsulation;
   const PrebuiltHeader& tagged = encapsulation.tagged[wire::kGeneve];
@@ -308,7 +315,7 @@ void RepairSender::send_repair(const paths::Retransmission& request, const Repai
       repair.outer_size == wire::kOuterHeaderSize + tagged.size + repair.bytes.size();
   const PrebuiltHeader& header = has_tags ? tagged : encapsulation.untagged[wire::kGeneve];
   wire::SequenceNumber sequence = {stream_id_, repair.number, wire::FrameRole::kRepair};
-  if (state.unnumbered_sent_at >= repair.sent_at) {
+  if (state.unnumbered_sent_at >= repair.sent_at || answer.may_lack_unnumbered_frame) {
     sequence.role = wire::FrameRole::kOvertakenRepair;
     protocol::advance_time(state.overtaken_until, repair.sent_at);
   }
@@ -356,7 +363,7 @@ std::optional<Time> RepairSender::continue_answer(Answer& answer) {
     if (is_segmented && !answer.first_segmented) {
       answer.first_segmented = repair.number;
     }
-    send_repair(answer.end, repair);
+    send_repair(answer, repair);
   }
   return resume_time;
 }

@@ -46,11 +46,14 @@ class RepairSender {
                      const std::shared_ptr<const Encapsulation>& encapsulation,
                      wire::MutableBytes header, const ValidatedFrame& frame);
   /// A fence or a marker has shown that the tail of `path` from `copy` on is lost, and the receiver
-  /// has passed its numbers. Returns false if a repair may have delivered `copy` all the same.
+  /// has passed its numbers. Returns false if a repair may have delivered `copy` all the same, or a
+  /// later frame of its network.
   bool on_tail_lost(protocol::PathId path, const SentPacket& copy);
   void on_lease_reply(const paths::Status& status, protocol::Time request_time);
-  /// Queues the answer, for send_repairs(). `request` is for this sender's stream.
-  void on_request(paths::Retransmission request);
+  /// Queues the answer, for send_repairs(). `request` is for this sender's stream. If its path
+  /// `may_lack_unnumbered_frame`, no repair becomes the path's last frame, because a fence repeats
+  /// only the frames behind that.
+  void on_request(paths::Retransmission request, bool may_lack_unnumbered_frame);
   /// Returns when to call it again.
   protocol::Time send_repairs(const Backlog& backlog);
 
@@ -107,6 +110,7 @@ class RepairSender {
     paths::Retransmission end;
     std::deque<Repair> repairs;
     protocol::Time requested_at;
+    bool may_lack_unnumbered_frame;
     /// The first number that was sent in segments.
     std::optional<uint32_t> first_segmented = std::nullopt;
   };
@@ -125,7 +129,7 @@ class RepairSender {
   std::deque<Repair> list_repairs(paths::Retransmission& request);
   /// False if the frame would now arrive out of order, twice, or in another network.
   bool is_repairable(protocol::PathId path, const Repair& repair) const;
-  void send_repair(const paths::Retransmission& request, const Repair& repair);
+  void send_repair(const Answer& answer, const Repair& repair);
   void send_packet(protocol::PathId path, const PrebuiltHeader& header,
                    const wire::SequenceNumber& sequence, const Repair& repair);
   void send_segments(const paths::Retransmission& request, const PrebuiltHeader& header,

@@ -128,7 +128,10 @@ ControlMessage Responder::answer_marker(InboundPeer& peer, const ControlMessage&
   InboundPaths& inbound = peer.get_worker(request.worker, now).paths;
   inbound.on_marker(request, get_issue_time(request.cookie, now), now);
   paths::Status status;
-  inbound.add_last_frame(make_path_id(request.format, request.lane), status);
+  const PathId path = make_path_id(request.format, request.lane);
+  const auto idle_time =
+      std::chrono::duration_cast<std::chrono::microseconds>(inbound.get_idle_time(path, now));
+  inbound.add_last_frame(path, status).set_idle_us(idle_time.count());
   return make_reply(peer, request, now, std::move(status));
 }
 
