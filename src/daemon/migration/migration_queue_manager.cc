@@ -15,7 +15,7 @@ namespace {
 
 /// The hypervisor can exit or close its device before the new host has asked for the frames. The
 /// device then stays for one or two of these intervals, and keeps the guest's next port from being
-/// identified.
+/// identified. The unread frames of a guest that has left keep it until the move's timeout.
 constexpr protocol::Duration kExitCheckInterval = std::chrono::seconds(1);
 /// Holds 50,000 packets a second for QEMU's default downtime of 300 ms.
 constexpr uint32_t kQueuePackets = 16384;
@@ -293,13 +293,19 @@ std::optional<uint64_t> MigrationQueueManager::get_shaper_backlog(int ifindex, c
 }
 
 void MigrationQueueManager::release_exited_guests() {
+  const auto now = std::chrono::steady_clock::now();
   for (auto& [ifindex, guest] : guests_) {
-    if (guest.has_exited) {
-      guest.queues.reset();
-    } else if (guest.queues) {
-      guest.queues->refresh_header_size();
+    if (!guest.queues) {
+      continue;
     }
-    guest.has_exited = guest.queues && !guest.queues->is_open_in_other_process();
+    if (!guest.exited_at) {
+      guest.queues->refresh_header_size();
+      guest.exited_at =
+          guest.queues->is_open_in_other_process() ? std::nullopt : std::optional(now);
+    } else if (!guest.has_left || !guest.queues->has_frames() ||
+               now - *guest.exited_at >= protocol::kMoveTimeout) {
+      guest.queues.reset();
+    }
   }
   check_shapers(/*is_poll=*/false);
   if (!guests_.empty()) {

@@ -38,7 +38,7 @@ class MigrationQueueManager {
     /// Null after `error`, or once the hypervisor has exited or closed the device.
     std::shared_ptr<io::tap::GuestQueues> queues;
     std::string error;
-    bool has_exited = false;
+    std::optional<std::chrono::steady_clock::time_point> exited_at;
     /// The bridge gives the port no further frame.
     bool has_left = false;
     /// The ifb devices to which the port's filters redirect its frames, and the port itself if the
