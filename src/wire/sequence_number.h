@@ -16,7 +16,8 @@ inline constexpr uint32_t kNoStreamId = 0;
 enum class FrameRole : uint8_t {
   kOriginal = 0x02,
   kRepair = 0x82,
-  /// A repair whose original was followed on its path by a frame without a number.
+  /// A repair that does not become its path's last frame, because a frame without a number has
+  /// followed its original or may be missing.
   kOvertakenRepair = 0x83,
 };
 
