@@ -24,7 +24,7 @@ Most had a few to a few thousand lost, repeated, reordered or late frames. The c
 | A | P3 | An unmanaged sender's frames to a VM that had just moved were reordered, above all at the end of the sender's hand-back | Fixed, e55f2591 and the hand-back's later read of the inventory. Seed 2 no longer shows it |
 | B | P6 | A moved VM's first frames are lost at a host that is in its take-over or hand-back. At first up to 1,843 | Narrowed, e55f2591. **Open:** 2 to 9 frames of the first 10 to 30 ms (seeds 2 and 7001) |
 | C | P6 | An unmanaged sender's broadcasts arrived twice if a partition separated a move's hosts during that sender's take-over | Fixed, e55f2591, with a unit test. Not seen since |
-| D | P6 | After a partition of 0.9 to 2.2 s between managed hosts, the first 110 to 310 ms of some lanes are not sent again, on networks without `loss_repair` | **Open**, not traced. Seeds 4, 6, 8, 10, 14 and 7000 |
+| D | P6 | After a partition of 0.9 to 2.2 s between managed hosts, the first 110 to 310 ms of some lanes are not sent again, on networks without `loss_repair` | [Two causes fixed](partition-losses.md). One later run lost one frame. Seeds 4, 6, 8, 10, 14 and 7000 |
 | E | P6, P7 | In `rollback --hand-back` with unfinished moves, broadcasts repeat, and frames for a rebooted new host wait 1.7 s or are lost | **Open**, not traced. Seed 4 |
 | F | P6 | A discovered migration became a cold move if the old port went before the arrival was recorded. 1.5 s of frames were lost | Changed, c5015559. No run has isolated it since |
 | G | P7 | Frames for a moved adopted VM wait for the RTNL lock while its port's `txqueuelen` changes. A hand-back's held frames seem to do so too | **A limit.** The delays of 0.2 to 1.5 s matched the RTNL probe. Other programs held that lock |
@@ -33,7 +33,7 @@ Most had a few to a few thousand lost, repeated, reordered or late frames. The c
 | J | P6 | While a VM moves from an unmanaged host and the move stays open, that host's other guests get a managed sender's broadcasts twice | **Open.** Seed 16 |
 | K | P6 | If the old host's `overlayd` crashes in a move and the old port goes before the restart, the next process repeats the broadcasts that the bridge has delivered | **Open.** Seed 17. By its author's reading, it clears the port's slot before it reads the kept relay |
 | L | P6 | A move from or to an unmanaged host loses frames for longer than 1 s beyond the arrival. One arrival was recorded 17 s late, while the new host's take-over was running | **Open.** Seeds 7000, 7004 and 7005. The agents wait for the RTNL lock, so the machine may be the cause |
-| M | P6 | 8 frames were lost at the guest's stop, in a move whose hosts were partitioned for 2.3 s. One broadcast between two moving VMs arrived twice | **Open**, not traced. Seed 7005 |
+| M | P6 | 8 frames were lost at the guest's stop, in a move whose hosts were partitioned for 2.3 s. One broadcast between two moving VMs arrived twice | The loss is [fixed](partition-losses.md). The repeat is **open**, not traced. Seed 7005 |
 
 Most runs also had late frames whose delay the probes cover. That is an overlap in time, and no proof of a cause, so they still fail.
 
