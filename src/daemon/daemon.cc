@@ -139,6 +139,9 @@ Daemon::Daemon(const Config& config, const wire::CodecTable& codecs, StartMode m
     // The old process's redirect ends with that process.
     adopted_ports_.set_uplink(host_.data_plane->get_workers().front()->get_uplink());
     complete_handover(host_);
+    if (adopted_ports_.has_classifier()) {
+      keeper_.replace_earlier_keeper();
+    }
     update_kept_sockets();
     trim_timer_.start(kTrimDelay);
     return;

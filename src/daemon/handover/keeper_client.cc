@@ -164,12 +164,23 @@ void DescriptorStoreClient::close_device(const std::string& name) {
   }
 }
 
-void DescriptorStoreClient::announce_start() const {
-  // This release's keeper would close the sockets. That of release 0.4.0 answers no heartbeat.
+bool DescriptorStoreClient::has_earlier_keeper() const {
+  // The keeper of release 0.4.0 answers no heartbeat.
   const common::FileDescriptor connection = send_request(kHeartbeatRequest);
-  if (connection && wait_for_reply(connection.get(), kMaxReplyCheckCount) &&
-      receive_keeper_message(connection.get()).name.empty()) {
+  return connection && wait_for_reply(connection.get(), kMaxReplyCheckCount) &&
+         receive_keeper_message(connection.get()).name.empty();
+}
+
+void DescriptorStoreClient::announce_start() const {
+  // This release's keeper would close the sockets.
+  if (has_earlier_keeper()) {
     send_request(kStartRequest);
+  }
+}
+
+void DescriptorStoreClient::replace_earlier_keeper() const {
+  if (const pid_t pid = find_keeper_pid(runtime_directory_); pid != 0 && has_earlier_keeper()) {
+    kill_keeper(pid, "is of an earlier release");
   }
 }
 

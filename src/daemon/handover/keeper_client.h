@@ -28,6 +28,8 @@ class DescriptorStoreClient {
   /// Call it before locking the runtime directory. Otherwise the keeper of release 0.4.0 closes
   /// the local TAP devices.
   void announce_start() const;
+  /// The keeper of release 0.4.0 would hold a stored socket, and return it to no later process.
+  void replace_earlier_keeper() const;
 
   /// Kills a keeper that is silent or of release 0.4.0. Call it about once a second, after a fetch,
   /// and then store again whatever has_device() denies.
@@ -45,6 +47,7 @@ class DescriptorStoreClient {
 
   /// Invalid if no keeper listens.
   common::FileDescriptor connect_to_keeper() const;
+  bool has_earlier_keeper() const;
   /// Sends a request without descriptors to a keeper that listens.
   common::FileDescriptor send_request(std::string_view request) const;
   /// Starts the keeper if necessary. `consequence` is for the warning after a failure.
