@@ -215,7 +215,8 @@ Arguments rotate_endpoints(Arguments arguments) {
   std::vector<std::string>& endpoints = arguments.client.endpoints;
   const size_t first_index =
       std::hash<std::string>()(arguments.host_name) % std::max<size_t>(endpoints.size(), 1);
-  std::ranges::rotate(endpoints, endpoints.begin() + static_cast<ptrdiff_t>(first_index));
+  std::rotate(endpoints.begin(), endpoints.begin() + static_cast<ptrdiff_t>(first_index),
+              endpoints.end());
   return arguments;
 }
 
