@@ -46,3 +46,18 @@ Some machines lose up to half of their time to their hypervisor, and one such ma
 Each runs a fixed load for 8 s, and those that lose the most are given up before the first run.
 
 A first run of each size found the faults in [where-time-goes.md](where-time-goes.md#under-a-busy-cloud). The last cluster asks whether 1,000 hosts finish with their fixes, and whether three seeds of 400 hosts lose a frame.
+
+## 40 hosts on borrowed machines
+
+These runs had the programs of 292ff587, while the lab's fabric was being fixed. All machines lost 10% to 48% of their time to their hypervisors at some point.
+
+| Machines | Seed | Result |
+|---|---|---|
+| One of 32 cores | 401, twice | Ended at the first reboot, because the machine lacked a library of `nft` |
+| The same, with `rcu_expedited` | 401 | Failed: 1 frame lost, and 198,000 late in the fabric's unread TAP devices |
+| With the fabric reading them all | 401 | Void, without a violation |
+| The same | 401 | Failed: 1 frame of a VM that was being added was lost at an owner change, and 117 were late after a reboot |
+| The same | 402 | No controller answered for a minute after the second reboot. Untraced; the machine had lost 44% earlier in that run |
+| Six of 8 cores | 403 | P1 to P6 held. Failed with 14,079 late frames; the listed ones were on one machine that stalled for 2 s |
+
+100 hosts were not run on one machine.

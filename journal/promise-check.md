@@ -426,3 +426,15 @@ barriers after a restore. These remain weaker than the design:
   guest arrived. With the move announced first, 8 of 8 runs passed.
 - Few failing simulation seeds did not mean that moves were safe: new excuses covered F19 and most of F18.
   Lab scenarios aimed at those excuses found both in their first runs.
+
+## The last runs
+
+These are the four configurations of `run-seeds`, with the programs and the judge of 6f4c9840. They ran at once, each on 8 CPUs of a machine that ran nothing else.
+None showed a leak, a bypassed rule, a changed frame, an unexplained loss, a lost edit or an unsaved stage. The violations are untraced.
+
+| Seed | Configuration | Copies | Verdict |
+|---|---|---|---|
+| 7100 | 5 kernel hosts | 1.8 M | Passed |
+| 7101 | The same, with 2 workers and AF_XDP | 1.9 M | 45 broadcasts to a migrating VM were up to 4.8 s late |
+| 7102 | 5 kernel hosts, outages of up to 8 s | 1.8 M | 262 broadcasts to a migrating VM were reordered, 225 frames were repeated, and 239 broadcasts were up to 8.3 s late |
+| 7103 | Only vhost-user hosts | 1.0 M | 625 frames were up to 0.7 s late, most of them from one host within 0.6 s |
