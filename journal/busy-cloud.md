@@ -49,7 +49,7 @@ A first run of each size found the faults in [where-time-goes.md](where-time-goe
 
 ## 40 hosts on borrowed machines
 
-These runs had the programs of 292ff587, while the lab's fabric was being fixed. All machines lost 10% to 48% of their time to their hypervisors at some point.
+These runs had the programs of 292ff587, while the lab's fabric was being fixed. The machine of 32 cores lost 5% to 44% of its time to its hypervisor.
 
 | Machines | Seed | Result |
 |---|---|---|
