@@ -14,3 +14,6 @@ if the VM is added again.
 the overlayd process that saw that move.
 
 **Test:** `tests/regression/adoption/stale-claim-false-arrival.py`.
+
+**A second cause:** the binder noted the port's claim before it marked that stale. A frame that came before its next poll restored the noted value, so no update followed and the claim stayed fresh.
+The script failed 5 of 26 runs for that reason. The noted value is now marked too, and it passed 24 of 24.

@@ -678,6 +678,11 @@ void PortBinder::clear_identity(SteeringSlot& slot) {
       store_shared(slot.claimed_mac, 0);
     }
     mark_claim_stale(slot, slot.mac);
+    // Otherwise the guest's next frame would restore the awaited value, and cause no update.
+    if (const auto claim = awaited_claims_.find(&slot - steering_.get_slots().data());
+        claim != awaited_claims_.end() && claim->second == slot.mac) {
+      claim->second |= kStaleClaimFlag;
+    }
     previous_macs_[&slot] = slot.mac;
     has_slot_changes_ = true;
     set_location(slot, {slot.mac}, {.location = kRemote});
