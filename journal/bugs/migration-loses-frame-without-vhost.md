@@ -7,6 +7,9 @@ Status: open. Severity 2. Found by a developer in the libvirt test.
 **Cause:** QEMU reads one frame from the TAP device before it finds that the guest cannot receive. It keeps that frame in a queue which it does not migrate.
 `overlayd` reads back only what is still in the device.
 
+The libvirt test lost two frames in 1 of 12 runs. QEMU's source has a cause for that: `do_vm_stop()` sets the state and then waits for the vCPUs, so a frame can be queued meanwhile.
+`net_vm_change_state_handler()` purges it, and QEMU then reads the next. That run did not record which frames were lost. The test now allows two only if they are consecutive.
+
 **Not tried:** no change in code. [adoption-bridges.md](../adoption-bridges.md#the-frames-of-a-migrations-downtime) says why copies cannot be matched with what the guest got.
 
 **Test:** `tests/regression/adoption/migration-loses-frame-without-vhost.py`, an expected failure.

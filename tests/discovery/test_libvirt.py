@@ -62,7 +62,7 @@ def start_domain(fleet, adopted_count, has_hook):
     return hosts, client
 
 
-def count_lost_echoes(client, source, destination):
+def list_lost_echoes(client, source, destination):
     """Migrates the domain under 200 ICMP echoes a second."""
     ping = client.start_process("ping", "ping", "-n", "-i0.005", GUEST_IP)
 
@@ -81,21 +81,22 @@ def count_lost_echoes(client, source, destination):
     ping.kill()
     numbers = read_replies()
     client.get_log_path("ping").unlink()
-    lost_count = max(numbers) - len(set(numbers))
-    print(f"{source.name} to {destination.name}: {lost_count} of {max(numbers)} echoes lost")
+    lost_numbers = sorted(set(range(1, max(numbers) + 1)) - set(numbers))
+    print(f"{source.name} to {destination.name}: lost {lost_numbers} of {max(numbers)} echoes")
     if "overlayd" == source.get_owner() == destination.get_owner():
         assert numbers == sorted(set(numbers))
-    return lost_count
+    return lost_numbers
 
 
 def check_migrations(fleet, has_hook):
     (first, second, unmanaged), client = start_domain(fleet, 2, has_hook)
     for source, destination in ((first, second), (second, unmanaged), (unmanaged, first)):
-        lost_count = count_lost_echoes(client, source, destination)
+        lost_numbers = list_lost_echoes(client, source, destination)
         wait_for_vm(fleet, GUEST_MAC, host=destination.name, tags=[7])
         if has_hook and source is first:
-            # Without vhost-net, QEMU takes one frame from the device after it stops the guest.
-            assert lost_count <= 1
+            # Without vhost-net, QEMU purges a frame that it has read while it paused the vCPUs, and
+            # then takes the next one from the device.
+            assert not lost_numbers or lost_numbers[-1] - lost_numbers[0] <= 1
     audit = fleet.run_overlayctl("audit", "--limit=1000").stdout
     assert audit.count("started moving 1 VM") == 3 and "removed 1 VM" not in audit
     run_virsh(first, "destroy", "guest")
