@@ -14,7 +14,7 @@ ROUND_COUNT = 3
 def run_rounds(hosts, client):
     for _ in range(ROUND_COUNT):
         for source, destination in zip(hosts, hosts[1:] + hosts[:1]):
-            test_libvirt.count_lost_echoes(client, source, destination)
+            test_libvirt.list_lost_echoes(client, source, destination)
 
 
 def test_measure_kernel_vxlan(fleet):
