@@ -8,7 +8,9 @@ Status: open. Severity 2. Found by a developer in the libvirt test.
 `overlayd` reads back only what is still in the device.
 
 The libvirt test lost two frames in 1 of 12 runs. QEMU's source has a cause for that: `do_vm_stop()` sets the state and then waits for the vCPUs, so a frame can be queued meanwhile.
-`net_vm_change_state_handler()` purges it, and QEMU then reads the next. That run did not record which frames were lost. The test now allows two only if they are consecutive.
+`net_vm_change_state_handler()` purges it, and QEMU then reads the next. That run did not record which frames were lost. The test now records what QEMU reads, and allows only the loss of its last two
+requests, if the guest has not answered them. Allowing any two consecutive frames was rejected in review, because it would hide the loss of the first frame that `overlayd` reads back.
+In 12 further runs one lost two frames, and the capture showed that QEMU had read both.
 
 **Not tried:** no change in code. [adoption-bridges.md](../adoption-bridges.md#the-frames-of-a-migrations-downtime) says why copies cannot be matched with what the guest got.
 

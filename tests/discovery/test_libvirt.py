@@ -1,5 +1,6 @@
 """Debian's libvirtd and a QEMU guest, which starts and migrates with no call to Overlay."""
 
+import json
 import re
 import uuid
 from pathlib import Path
@@ -88,15 +89,35 @@ def list_lost_echoes(client, source, destination):
     return lost_numbers
 
 
+def start_frame_dump(host):
+    """Returns the path of a capture of the frames that the domain's QEMU reads and writes."""
+    path = Path(f"/run/{host.name}-qemu.pcap")
+    run_virsh(host, "qemu-monitor-command", "guest", json.dumps({
+        "execute": "object-add",
+        "arguments": {"qom-type": "filter-dump", "id": "dump", "netdev": "hostnet0",
+                      "file": str(path)}}))
+    return path
+
+
+def list_discardable_echoes(dump_path):
+    """Without vhost-net, QEMU purges a frame that it has read while it paused the vCPUs, and then
+    takes the next one from the device. Returns those two, unless the guest has answered them."""
+    echoes = re.findall(rb"\x08\x00\x45.{8}\x01.{10}([\x00\x08])\x00.{4}(..)",
+                        dump_path.read_bytes(), re.DOTALL)
+    requests, replies = ([int.from_bytes(number, "big") for kind, number in echoes if kind == key]
+                         for key in (b"\x08", b"\x00"))
+    assert len(requests) >= 100 and len(replies) >= 100
+    return set(requests[-2:]) - set(replies)
+
+
 def check_migrations(fleet, has_hook):
     (first, second, unmanaged), client = start_domain(fleet, 2, has_hook)
+    dump_path = start_frame_dump(first)
     for source, destination in ((first, second), (second, unmanaged), (unmanaged, first)):
         lost_numbers = list_lost_echoes(client, source, destination)
         wait_for_vm(fleet, GUEST_MAC, host=destination.name, tags=[7])
         if has_hook and source is first:
-            # Without vhost-net, QEMU purges a frame that it has read while it paused the vCPUs, and
-            # then takes the next one from the device.
-            assert not lost_numbers or lost_numbers[-1] - lost_numbers[0] <= 1
+            assert set(lost_numbers) <= list_discardable_echoes(dump_path)
     audit = fleet.run_overlayctl("audit", "--limit=1000").stdout
     assert audit.count("started moving 1 VM") == 3 and "removed 1 VM" not in audit
     run_virsh(first, "destroy", "guest")
