@@ -35,6 +35,8 @@ enum class Capability : uint8_t {
   kLossRepair = 22,
   /// Reports each path by a count and its last frame's headers, and reads such reports.
   kPathCounts = 23,
+  /// Exchanges echoes also with a host that its tables lack.
+  kEchoFromAnyHost = 24,
 };
 
 using CapabilitySet = uint32_t;
