@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
+#include "adopt/bridge_types.h"
 #include "adopt/subprocess.h"
 
 namespace overlay::adopt {
@@ -35,7 +36,9 @@ AdoptionRunner::AdoptionRunner(std::vector<std::string> arguments,
                                std::function<void(schema::CommandResult)> on_finished)
     : arguments_(std::move(arguments)),
       on_finished_(std::move(on_finished)),
-      thread_([this](const std::stop_token& stop_token) { run_commands(stop_token); }) {}
+      thread_([this](const std::stop_token& stop_token) { run_commands(stop_token); }) {
+  refresh_owner();
+}
 
 void AdoptionRunner::add_command(const schema::Command& command) {
   const std::scoped_lock lock(mutex_);
@@ -59,6 +62,26 @@ std::string AdoptionRunner::get_error() const {
   return Clock::now() - repeat_time_ < kRepeatTimeout ? error_ : "";
 }
 
+void AdoptionRunner::refresh_owner() {
+  const std::scoped_lock refresh_lock(refresh_mutex_);
+  // A classifier that cannot be read may have the traffic.
+  bool has_classifier = true;
+  try {
+    has_classifier = Steering::find_classifier().has_value();
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("cannot find the classifier: {}", error.what());
+  }
+  const std::scoped_lock lock(mutex_);
+  has_classifier_ = has_classifier;
+}
+
+bool AdoptionRunner::is_adopted() const {
+  const std::scoped_lock lock(mutex_);
+  return has_classifier_ || std::ranges::any_of(commands_, [](const schema::Command& command) {
+           return command.adoption().action() == Command::ACTION_TAKE_OVER;
+         });
+}
+
 void AdoptionRunner::run_commands(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (has_command_.wait(lock, stop_token, [this] { return !commands_.empty(); })) {
@@ -67,6 +90,7 @@ void AdoptionRunner::run_commands(const std::stop_token& stop_token) {
     schema::CommandResult result;
     result.set_id(command.id());
     result.set_error(run_command(command.adoption()));
+    refresh_owner();
     lock.lock();
     commands_.pop_front();
     if (command.id() == 0) {

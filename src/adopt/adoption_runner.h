@@ -29,16 +29,24 @@ class AdoptionRunner {
   /// Why the last such command has failed, while it is still due.
   std::string get_error() const;
 
+  /// Looks for the host's classifier. The runner does that itself after each command.
+  void refresh_owner();
+  /// See HostStatus.is_adopted.
+  bool is_adopted() const;
+
  private:
   void run_commands(const std::stop_token& stop_token);
   std::string run_command(const schema::AdoptionCommand& command) const;
 
   const std::vector<std::string> arguments_;
   const std::function<void(schema::CommandResult)> on_finished_;
+  /// Orders the calls of refresh_owner(), which can wait for the RTNL lock.
+  std::mutex refresh_mutex_;
   mutable std::mutex mutex_;
   std::condition_variable_any has_command_;
   /// The first is running.
   std::deque<schema::Command> commands_;
+  bool has_classifier_ = false;
   std::string error_;
   Clock::time_point repeat_time_;
   Clock::time_point retry_time_;
