@@ -1,9 +1,9 @@
-# Ipsec default block bypassed
+# The fast path ignored the default IPsec policy
 
-Status: open. Severity 1. Found at fb0903a8 by an independent model tester of failures that other projects have reported.
+Found at fb0903a8 by an independent model tester of failures that other projects have reported. With `ip xfrm policy setdefault out block` and no policy for a peer, 99 of 100 tenant datagrams left in clear text.
 
-**Trigger and effect:** A host fails closed with `ip xfrm policy setdefault out block`, and the policies for an unmanaged peer are deleted. 99 of 100 tenant datagrams leave in clear text. The script's policies have no transform, and the inbound block holds.
+**Cause:** Only the listed policies were read. A policy that named the uplink, or the mark 0, was also taken for one of a route-based VPN and ignored.
 
-**Likely cause:** `src/io/ipsec_policies.cc:112` considers only listed policies, and nothing sends `XFRM_MSG_GETDEFAULT`. Read.
+**Fix:** `IpsecPolicies` also reads the defaults, and ignores a policy only if it needs a mark or an XFRM interface.
 
-**Test:** `tests/regression/public_reports/ipsec-default-block-bypassed.py`.
+**Test:** `tests/regression/public_reports/ipsec-default-block-bypassed.py`, and `drop-at-every-hook.py` beside it.

@@ -1,9 +1,9 @@
-# Netfilter bpf program bypassed
+# The bypass skipped a BPF program on a netfilter hook
 
-Status: open. Severity 1. Found at fb0903a8 by an independent model tester of failures that other projects have reported.
+Found at fb0903a8 by an independent model tester of failures that other projects have reported. 100 of 100 datagrams passed a program that dropped them on the forward hook.
 
-**Trigger and effect:** A BPF program on netfilter's forward hook (Linux 6.4 and later) drops guests' packets through `br_netfilter`. 100 of 100 pass.
+**Cause:** Only nftables and the legacy tables were read.
 
-**Likely cause:** `src/bridge/fast_path/filter_monitor.cc:107` merges only nftables and the legacy tables, and nothing lists the hooks (`NFNL_SUBSYS_HOOK`). Read.
+**Fix:** `OtherHookReader` asks the kernel for its hooks, or else lists the BPF links. Each hook that is not known counts as a rule with an effect. See [the design](../positive-knowledge.md).
 
-**Test:** `tests/regression/public_reports/netfilter-bpf-program-bypassed.py`.
+**Test:** `tests/regression/public_reports/netfilter-bpf-program-bypassed.py`, and `drop-at-every-hook.py` beside it.

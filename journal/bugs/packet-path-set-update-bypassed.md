@@ -1,9 +1,9 @@
-# Packet path set update bypassed
+# The bypass skipped a set that a rule fills
 
-Status: open. Severity 1. Found at fb0903a8 by an independent model tester of failures that other projects have reported.
+Found at fb0903a8 by an independent model tester of failures that other projects have reported. 100 of 100 frames of a quarantined guest passed the rule that drops the members of a set.
 
-**Trigger and effect:** A rule fills a set that lacks the flag `dynamic`, and another drops its members' frames. 100 of 100 pass.
+**Cause:** A set without the flag `dynamic` was taken for static, but Linux does not require that flag and announces no addition by a rule.
 
-**Likely cause:** `src/io/firewall/nftables_reader.cc:274` takes such a set for static, and Linux announces no addition by a rule. Read.
+**Fix:** The elements of a set count as known only if no rule changes it, and all its flags and the attributes of its elements are understood.
 
 **Test:** `tests/regression/public_reports/packet-path-set-update-bypassed.py`.

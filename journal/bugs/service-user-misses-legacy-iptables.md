@@ -1,9 +1,9 @@
-# Service user misses legacy iptables
+# The packaged daemon missed built-in legacy tables
 
-Status: open. Severity 1. Found at fb0903a8 by an independent model tester of failures that other projects have reported.
+Found at fb0903a8 by an independent model tester of failures that other projects have reported. As an unprivileged user, `overlayd` let 100 of 100 datagrams pass a rule of iptables-legacy.
 
-**Trigger and effect:** `overlayd` runs as an unprivileged user, as packaged, on a kernel with `iptable_filter` built in. 100 of 100 datagrams pass an iptables-legacy rule.
+**Cause:** Only root can read `ip_tables_names`. The fallback looked in `/sys/module`, which lacks most built-in tables.
 
-**Likely cause:** `src/io/firewall/legacy_tables.cc:23-39` falls back to `/sys/module`, which lacks built-in tables. Read.
+**Fix:** It asks for the entries of each table by name, which loads no module. Built-in ebtables and the `FORWARD` chain of arptables had the same gap, and now end the bypass too.
 
-**Test:** `tests/regression/public_reports/service-user-misses-legacy-iptables.py`.
+**Test:** `tests/regression/public_reports/service-user-misses-legacy-iptables.py`, and `drop-at-every-hook.py` beside it.

@@ -1,9 +1,9 @@
-# Wildcard ingress chain bypassed
+# The bypass skipped a chain for a prefix of device names
 
-Status: open. Severity 1. Found at fb0903a8 by an independent model tester of failures that other projects have reported.
+Found at fb0903a8 by an independent model tester of failures that other projects have reported. 100 of 100 datagrams passed an ingress chain with `devices = { vnet* }`.
 
-**Trigger and effect:** An nftables ingress chain has `devices = { vnet* }` (Linux 6.17 and later). 100 of 100 datagrams pass it. The script sends the netlink attribute itself, because the installed `nft` lacks the syntax.
+**Cause:** The reader took every attribute of the device list for a whole name.
 
-**Likely cause:** `src/io/firewall/nftables_reader.cc:262` takes `NFTA_DEVICE_PREFIX` for a name, and `src/bridge/fast_path/path_selection.cc:58` compares whole names. Read.
+**Fix:** It matches prefixes and alternative names. An attribute that it does not know makes the chain apply to all devices, and one of an expression gives the rule an effect. A renamed device causes a new read.
 
 **Test:** `tests/regression/public_reports/wildcard-ingress-chain-bypassed.py`.

@@ -1,9 +1,9 @@
-# Xdp filter on vxlan device bypassed
+# Direct decapsulation skipped the XDP program of a VXLAN device
 
-Status: open. Severity 1. Found at fb0903a8 by an independent model tester of failures that other projects have reported.
+Found at fb0903a8 by an independent model tester of failures that other projects have reported. 100 of 100 datagrams passed the program.
 
-**Trigger and effect:** The VXLAN device has an XDP filter. 100 of 100 datagrams pass it.
+**Cause:** Nothing looked for XDP.
 
-**Likely cause:** Neither `src/bridge/fast_path/filter_monitor.cc:66` nor `src/adopt/preconditions.cc:156` looks for XDP. Read.
+**Fix:** Such a device selects the bridged path, on which its program runs. The periodic check of the devices finds a later one, which Linux does not announce.
 
-**Test:** `tests/regression/public_reports/xdp-filter-on-vxlan-device-bypassed.py`.
+**Test:** `tests/regression/public_reports/xdp-filter-on-vxlan-device-bypassed.py`, and `drop-at-every-hook.py` beside it.

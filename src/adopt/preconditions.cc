@@ -15,6 +15,7 @@
 #include "bridge/port_identity.h"
 #include "bridge/port_marks.h"
 #include "bridge/port_vlans.h"
+#include "bridge/stacked_devices.h"
 #include "bridge/tunnel_settings.h"
 #include "bridge/tunnel_table.h"
 #include "common/address.h"
@@ -358,6 +359,8 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
       check.check_bridge();
       check.check_vlans(vlans_by_port);
       check.check_upper_devices(secondary_addresses);
+      std::ranges::move(bridge::list_stacked_port_problems(network.bridge, context.links),
+                        std::back_inserter(problems));
       check.check_tunnel(host_dscp);
     }
     check.check_guest_ports();

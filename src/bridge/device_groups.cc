@@ -111,7 +111,9 @@ class DeviceGroups::Search {
   /// The VLANs of one NIC can be ports of any number of unrelated bridges.
   bool depends_on_parent(const Link& link) const {
     const Link* parent = links_.find_link(link.parent_ifindex);
-    return parent != nullptr && (link.kind == "veth" || parent->kind == "bridge");
+    return parent != nullptr &&
+           (link.kind == "veth" || parent->kind == "bridge" || parent->kind == "tun" ||
+            parent->kind == "vxlan" || (parent->kind == "veth" && parent->master_ifindex != 0));
   }
 
   void visit_device(int ifindex) {

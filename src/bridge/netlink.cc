@@ -118,6 +118,7 @@ void append_link(nlmsghdr* header, std::vector<Link>& links) {
       .carrier_change_count = static_cast<uint32_t>(attributes.get_integer(IFLA_CARRIER_CHANGES)),
       .is_up = (info->ifi_flags & IFF_UP) != 0,
       .has_carrier = (info->ifi_flags & IFF_LOWER_UP) != 0,
+      .has_xdp_program = parse_attributes(attributes[IFLA_XDP]).get_integer(IFLA_XDP_ATTACHED) != 0,
       .alias = get_text(attributes[IFLA_IFALIAS]),
       .root_qdisc = get_text(attributes[IFLA_QDISC]),
       .settings = parse_attributes(kind[IFLA_INFO_DATA]),

@@ -54,6 +54,8 @@ struct Link {
   uint32_t carrier_change_count = 0;
   bool is_up = false;
   bool has_carrier = false;
+  /// Linux announces no change that a BPF link makes.
+  bool has_xdp_program = false;
   /// IPv4 addresses of global scope.
   std::vector<uint32_t> addresses;
   /// IPv4 and IPv6 addresses of global scope.

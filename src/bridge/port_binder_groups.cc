@@ -4,6 +4,7 @@
 #include "bridge/device_identity.h"
 #include "bridge/port_binder.h"
 #include "bridge/residency.h"
+#include "bridge/stacked_devices.h"
 
 namespace overlay::bridge {
 namespace {
@@ -141,8 +142,13 @@ void PortBinder::find_networks(Group& group, const std::multimap<int, FdbEntry>&
   state_->problems = list_layout_problems(group.links);
   std::ranges::move(list_unmapped_port_problems(group.links), std::back_inserter(state_->problems));
   group.vxlan_networks = find_vxlan_networks(group.links, entries);
+  std::set<int> checked_bridges;
   for (const VxlanNetwork& network : group.vxlan_networks) {
     bridge_names_[network.vni] = network.bridge.name;
+    if (owner_ == kOwnerDaemon && checked_bridges.insert(network.bridge.ifindex).second) {
+      std::ranges::move(list_stacked_port_problems(network.bridge, group.links),
+                        std::back_inserter(state_->problems));
+    }
   }
   count_running_vms(group.links);
   if (owner_ == kOwnerDaemon) {

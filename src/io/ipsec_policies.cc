@@ -64,6 +64,9 @@ Policy parse_policy(nlmsghdr* message) {
   policy.has_template = policy.info.action == XFRM_POLICY_ALLOW && has_attribute(XFRMA_TMPL);
   policy.is_conditional =
       has_attribute(XFRMA_MARK) || has_attribute(XFRMA_IF_ID) || policy.info.sel.ifindex != 0;
+  xfrm_mark mark{};
+  ::nla_memcpy(&mark, ::nlmsg_find_attr(message, sizeof policy.info, XFRMA_MARK), sizeof mark);
+  policy.excludes_plain_packets = has_attribute(XFRMA_IF_ID) || (mark.v & mark.m) != 0;
   return policy;
 }
 
@@ -93,7 +96,17 @@ IpsecPolicies IpsecPolicies::read_from_kernel() {
       receive_messages(socket.get(),
                        [&](nlmsghdr* message) { policies.push_back(parse_policy(message)); }),
       kOperation);
-  return IpsecPolicies(std::move(policies));
+  IpsecPolicies state(std::move(policies));
+  // Linux has no defaults before 5.15, and refuses the request.
+  if (const int error =
+          run_query(socket.get(), make_netlink_request(XFRM_MSG_GETDEFAULT, 0, state.defaults_),
+                    [&](nlmsghdr* message) {
+                      std::memcpy(&state.defaults_, ::nlmsg_data(message), sizeof state.defaults_);
+                    });
+      error != -NLE_INVAL) {
+    check_netlink_result(error, "read the default IPsec policies");
+  }
+  return state;
 }
 
 bool IpsecPolicies::has_vxlan_port_policy() const {
@@ -110,9 +123,13 @@ bool IpsecPolicies::protects_vxlan(wire::Ipv4Address host, wire::Ipv4Address pee
 }
 
 bool IpsecPolicies::may_restrict(uint8_t direction, const UdpFlow& flow) const {
+  if ((direction == XFRM_POLICY_IN ? defaults_.in : defaults_.out) != XFRM_USERPOLICY_ACCEPT) {
+    return true;
+  }
   return std::ranges::any_of(policies_, [&](const Policy& policy) {
-    return (policy.has_template || policy.info.action == XFRM_POLICY_BLOCK) &&
-           !is_route_based(policy) && matches_destination(policy, direction, flow);
+    return (policy.has_template || policy.info.action != XFRM_POLICY_ALLOW) &&
+           !(is_route_based(policy) && policy.excludes_plain_packets) &&
+           matches_destination(policy, direction, flow);
   });
 }
 

@@ -24,6 +24,8 @@ class IpsecPolicies {
     bool has_template = false;
     /// It applies only to the packets that netfilter has marked, or to those of one device.
     bool is_conditional = false;
+    /// It applies to no packet without a mark, or only to those of an XFRM interface.
+    bool excludes_plain_packets = false;
   };
 
   IpsecPolicies() = default;
@@ -39,13 +41,16 @@ class IpsecPolicies {
   /// the VXLAN packets for its destination. Ports of 0 stand for a raw socket, whose packets match
   /// no port.
   bool would_expose(const UdpFlow& flow) const;
-  /// True if a policy of the XFRM_POLICY_* `direction` may transform or block `flow`, from any
-  /// source port.
+  /// True if a policy of the XFRM_POLICY_* `direction`, or its default, may transform or block
+  /// `flow`, from any source port.
   bool may_restrict(uint8_t direction, const UdpFlow& flow) const;
 
  private:
   /// In the order of their precedence.
   std::vector<Policy> policies_;
+  /// As `ip xfrm policy getdefault`.
+  xfrm_userpolicy_default defaults_ = {XFRM_USERPOLICY_ACCEPT, XFRM_USERPOLICY_ACCEPT,
+                                       XFRM_USERPOLICY_ACCEPT};
 };
 
 }  // namespace overlay::io

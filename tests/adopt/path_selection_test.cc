@@ -7,6 +7,9 @@
 #include "bridge/fast_path/routes.h"
 #include "tests/adopt/private_network.h"
 
+// This conflicts with the C library's headers unless it comes after them.
+#include <linux/netfilter_arp/arp_tables.h>
+
 namespace overlay::adopt {
 namespace {
 
@@ -120,6 +123,31 @@ const std::vector<Case> kCases = {
      true, false},
     {"InboundIpsec", "ip xfrm policy add src 192.0.2.0/24 dir in action block", true, true,
      kReceiveSlow, kReceiveSlow},
+    {"IpsecPolicyOfTheUplink", "ip xfrm policy add dst 192.0.2.2 dev eth0 dir out action block",
+     false, false},
+    {"IpsecForMarkedPackets", "ip xfrm policy add dst 192.0.2.2 dir out mark 7 action block"},
+    {"InboundIpsecDefault", "ip xfrm policy setdefault in block", true, true, kReceiveSlow,
+     kReceiveSlow},
+    {"ForwardingIpsecDefault", "ip xfrm policy setdefault fwd block"},
+    {"SetThatCounts",
+     "nft 'add table ip t; add set ip t s { type ipv4_addr; counter; elements = { 192.0.2.2 } }';"
+     "chain ip output accept 'ip daddr @s'",
+     false, false},
+    {"BlocklistThatIsNotRead",
+     "nft 'add table ip t; add set ip t s { type ipv4_addr; timeout 1h; }';"
+     "chain ip input drop 'ip saddr @s drop' 'udp dport { 4789, 6081 } accept'",
+     true, true, kReceiveStack, kReceiveStack},
+    {"BlocklistForOneFormat",
+     "nft 'add table ip t; add set ip t s { type ipv4_addr; timeout 1h; }';"
+     "chain ip input accept 'udp dport 6081 ip saddr @s drop'",
+     true, true, kReceiveDirect, kReceiveSlow},
+    {"LargeSet",
+     "{ echo 'table ip t { set s { type inet_service; elements = {'; seq -s, 6000 30000;"
+     "  echo '}; }; }'; } | nft -f -; chain ip output accept 'udp dport @s drop'",
+     false, false},
+    {.name = "RuleForAnAbsentDevice",
+     .script = "chain bridge postrouting accept 'iifname != { vm0, vx0 } drop'",
+     .port_mode = kBridgedPath},
     {"IpsecForOtherHosts", "ip xfrm policy add dst 10.0.0.0/8 dir out action block"},
     {.name = "BridgeRule",
      .script = "chain bridge forward accept 'tcp dport 25 drop'",
@@ -194,6 +222,63 @@ TEST_P(PathSelectionTest, SelectsThePathThatTheFiltersSee) {
 
 INSTANTIATE_TEST_SUITE_P(, PathSelectionTest, testing::ValuesIn(kCases),
                          [](const auto& info) { return info.param.name; });
+
+using UnknownSettingTest = PrivateNetworkTest;
+
+TEST_F(UnknownSettingTest, EndsTheBypassUnlessItIsZero) {
+  run_shell(kSetupScript);
+  constexpr uint16_t kType = 200;
+  for (const std::string& payload : {std::string(), std::string(1, 0), std::string(1, 1)}) {
+    for (size_t index = 0; index < 3; ++index) {
+      std::array links = {netlink_.get_link("br0"), netlink_.get_link("vx0"),
+                          netlink_.get_link("vm0")};
+      (index == 0 ? links[index].settings : links[index].port_settings)[kType] = payload;
+      EXPECT_EQ(select_port_mode({}, links[0], links[1], links[2]).mode,
+                payload == std::string(1, 0) ? kBypassPath : kBridgedPath);
+    }
+  }
+}
+
+using LegacyArpTest = PrivateNetworkTest;
+
+TEST_F(LegacyArpTest, ForwardPolicyEndsTheBypass) {
+  run_shell(kSetupScript);
+  const auto get_port_mode = [&] {
+    FilterMonitor monitor;
+    monitor.poll_unannounced_changes();
+    return select_port_mode(monitor.get_filters(), netlink_.get_link("br0"),
+                            netlink_.get_link("vx0"), netlink_.get_link("vm0"))
+        .mode;
+  };
+  const common::FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM, 0));
+  arpt_getinfo info = {.name = "filter"};
+  socklen_t size = sizeof info;
+  ASSERT_EQ(getsockopt(socket.get(), SOL_IP, ARPT_SO_GET_INFO, &info, &size), 0);
+  EXPECT_EQ(get_port_mode(), kBypassPath);
+
+  using io::firewall::make_bytes;
+  std::string entries =
+      make_bytes(arpt_get_entries{.name = "filter", .size = info.size}) + std::string(info.size, 0);
+  size = entries.size();
+  ASSERT_EQ(getsockopt(socket.get(), SOL_IP, ARPT_SO_GET_ENTRIES, entries.data(), &size), 0);
+  entries.erase(0, sizeof(arpt_get_entries));
+  entries.replace(
+      info.underflow[NF_ARP_FORWARD] + sizeof(arpt_entry) + offsetof(xt_standard_target, verdict),
+      sizeof(int), make_bytes(-NF_DROP - 1));
+  std::vector<xt_counters> counters(info.num_entries);
+  arpt_replace header = {.name = "filter",
+                         .valid_hooks = info.valid_hooks,
+                         .num_entries = info.num_entries,
+                         .size = info.size,
+                         .num_counters = info.num_entries,
+                         .counters = counters.data()};
+  std::ranges::copy(info.hook_entry, header.hook_entry);
+  std::ranges::copy(info.underflow, header.underflow);
+  const std::string request = make_bytes(header) + entries;
+  ASSERT_EQ(setsockopt(socket.get(), SOL_IP, ARPT_SO_SET_REPLACE, request.data(), request.size()),
+            0);
+  EXPECT_EQ(get_port_mode(), kBridgedPath);
+}
 
 class RoutesTest : public PrivateNetworkTest {
  protected:

@@ -73,13 +73,14 @@ inline bool may_be_from_host(const __sk_buff* skb, uint32_t vni, const Addresses
          (load_big_endian<uint64_t>(ip + 8) | load_big_endian<uint64_t>(ip + 16)) == 0;
 }
 
-/// Sends a frame with a route past the bridge. Returns kContinue for any other.
+/// Sends a frame with a route past the bridge. Returns kContinue for any other. A tagged frame can
+/// be for a VLAN device above the port, even for one of another network namespace.
 inline int bypass_bridge(__sk_buff* skb, State& state, uint32_t slot_index, uint32_t vni) {
   Slot* slot = find_value(slot_map, slot_index);
   const volatile uint64_t* gate = find_new_port_hold(slot_index);
   if (slot == nullptr || gate == nullptr || state.owner != kOwnerDaemon ||
       (*gate & kHoldActive) != 0 || skb->mark == kNewPortMark || slot->is_confirmed == 0 ||
-      !is_bypassing(get_port_mode(slot_index))) {
+      skb->vlan_present != 0 || !is_bypassing(get_port_mode(slot_index))) {
     return kContinue;
   }
   return transmit_frame(skb, state, vni, *slot, kSentByBypass);

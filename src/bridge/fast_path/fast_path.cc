@@ -93,6 +93,16 @@ void FastPath::apply_changes(const LinkIndex& links) {
   for (const Routes::Prefix& prefix : routes_.consume_changes()) {
     next_hops_.invalidate_peers(prefix);
   }
+  if (needs_all_devices_) {
+    needs_host_devices_ = true;
+    for (const Link& link : links.get_links()) {
+      invalid_devices_.insert(link.ifindex);
+    }
+    invalid_ports_.insert(invalid_devices_.begin(), invalid_devices_.end());
+  }
+  for (const int ifindex : invalid_devices_) {
+    needs_ports_ |= filters_.follow_link(ifindex, links.find_link(ifindex));
+  }
   bool have_filters_changed = filters_.read_announced_changes();
   if (std::exchange(needs_poll_, false)) {
     have_filters_changed |= filters_.poll_unannounced_changes();
@@ -100,13 +110,6 @@ void FastPath::apply_changes(const LinkIndex& links) {
   }
   if (have_filters_changed) {
     next_hops_.invalidate_peers({});
-  }
-  if (needs_all_devices_) {
-    needs_host_devices_ = true;
-    for (const Link& link : links.get_links()) {
-      invalid_devices_.insert(link.ifindex);
-    }
-    invalid_ports_.insert(invalid_devices_.begin(), invalid_devices_.end());
   }
   const std::map<int, SteeringDevice> changed_devices = read_ports();
   bool have_devices_changed = needs_host_devices_ && read_host_devices(links);

@@ -4,6 +4,8 @@
 #include <fstream>
 #include <system_error>
 
+#include "bridge/stacked_devices.h"
+
 namespace overlay::bridge {
 namespace {
 
@@ -53,14 +55,32 @@ bool FilterMonitor::read_announced_changes() {
 }
 
 bool FilterMonitor::poll_unannounced_changes() {
+  io::firewall::LegacyTables tables = io::firewall::LegacyTables::read_from_kernel();
+  std::vector<io::firewall::OtherHook> hooks = hook_reader_.list_hooks();
   const bool had_bridge_netfilter =
       std::exchange(filters_.has_bridge_netfilter, has_bridge_netfilter());
-  if (auto tables = io::firewall::LegacyTables::read_from_kernel(); tables != legacy_tables_) {
+  if (tables != legacy_tables_ || hooks != other_hooks_) {
     legacy_tables_ = std::move(tables);
+    other_hooks_ = std::move(hooks);
     merge_rulesets();
     return true;
   }
   return had_bridge_netfilter != filters_.has_bridge_netfilter;
+}
+
+bool FilterMonitor::follow_link(int ifindex, const Link* link) {
+  if (link == nullptr) {
+    device_names_.erase(ifindex);
+  } else if (const std::string name = std::exchange(device_names_[ifindex], link->name);
+             name != link->name) {
+    needs_nftables_ |= !name.empty() &&
+                       std::ranges::any_of(nftables_chains_, [](const io::firewall::Chain& chain) {
+                         return !chain.devices.empty();
+                       });
+  }
+  return link != nullptr && is_stacked_device(*link)
+             ? filters_.lower_by_upper_ifindex.emplace(ifindex, link->parent_ifindex).second
+             : filters_.lower_by_upper_ifindex.erase(ifindex) != 0;
 }
 
 bool FilterMonitor::read_device_filters(Netlink& netlink, std::span<const int> ifindexes,
@@ -107,6 +127,9 @@ std::optional<TcxProgramCounts> FilterMonitor::find_tcx_program_counts(int ifind
 void FilterMonitor::merge_rulesets() {
   filters_.firewall = nftables_chains_;
   legacy_tables_.append_chains(filters_.firewall);
+  for (const io::firewall::OtherHook& hook : other_hooks_) {
+    filters_.firewall.push_back(make_opaque_chain(hook.description, hook.family, hook.hook));
+  }
 }
 
 }  // namespace overlay::bridge

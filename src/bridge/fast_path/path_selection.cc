@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "bridge/tunnel_settings.h"
 #include "common/address.h"
@@ -19,6 +20,13 @@ namespace overlay::bridge {
 namespace {
 
 using namespace io::firewall;
+
+// Debian 12's headers lack IFLA_BRPORT_BACKUP_NHID, IFLA_BR_FDB_MAX_LEARNED and
+// BR_BOOLOPT_FDB_LOCAL_VLAN_0. The settings up to these are checked here, or change the way of no
+// unicast frame between a guest and the VXLAN device without `vlan_filtering`.
+constexpr uint16_t kLastKnownPortSetting = 44;
+constexpr uint16_t kLastKnownBridgeSetting = 49;
+constexpr uint32_t kLastKnownBridgeOption = 4;
 
 /// An address of 0 stands for any.
 PacketDescription describe_tunnel_packet(const io::UdpFlow& flow, bool is_inbound) {
@@ -54,8 +62,14 @@ PacketDescription describe_tunnel_packet(const io::UdpFlow& flow, bool is_inboun
 }
 
 bool is_device_chain(const Chain& chain, Hook hook, const Link& device) {
+  const auto matches_device = [&](const DevicePattern& pattern) {
+    const auto matches_name = [&](const std::string& name) {
+      return pattern.is_prefix ? name.starts_with(pattern.name) : name == pattern.name;
+    };
+    return matches_name(device.name) || std::ranges::any_of(device.alternative_names, matches_name);
+  };
   return chain.hook == hook &&
-         (chain.device_names.empty() || std::ranges::count(chain.device_names, device.name) != 0);
+         (chain.devices.empty() || std::ranges::any_of(chain.devices, matches_device));
 }
 
 bool is_ipv4_chain(const Chain& chain, Hook first_hook, Hook last_hook) {
@@ -63,8 +77,28 @@ bool is_ipv4_chain(const Chain& chain, Hook first_hook, Hook last_hook) {
          chain.hook >= first_hook && chain.hook <= last_hook;
 }
 
-Evaluation evaluate_inbound(const Ruleset& firewall, const io::UdpFlow& flow, const Link& uplink) {
+/// Returns each possible value of Field::kAddressLookups, as far as their number stays small.
+std::vector<std::string> list_lookup_results(const Ruleset& firewall) {
+  constexpr uint32_t kMaxLookupCount = 4;
+  std::vector<std::string> results = {""};
+  for (const Chain& chain : firewall) {
+    for (const Expression& expression : std::views::join(chain.rules)) {
+      if (const auto* load = std::get_if<Load>(&expression);
+          load != nullptr && load->field == Field::kAddressLookups &&
+          results.front().size() < kMaxLookupCount) {
+        for (const std::string& result : std::exchange(results, {})) {
+          results.insert(results.end(), {result + make_bytes(false), result + make_bytes(true)});
+        }
+      }
+    }
+  }
+  return results;
+}
+
+Evaluation evaluate_inbound(const Ruleset& firewall, const io::UdpFlow& flow, const Link& uplink,
+                            const std::string& lookup_results = {}) {
   PacketDescription packet = describe_tunnel_packet(flow, /*is_inbound=*/true);
+  packet.set_field(Field::kAddressLookups, lookup_results);
   packet.set_input_device(uplink.name, uplink.ifindex);
   packet.set_output_device({}, 0);
   return evaluate_ruleset(firewall, packet, [&](const Chain& chain) {
@@ -95,10 +129,11 @@ std::optional<std::string> find_geneve_obstacle(const HostFilters& filters,
   if (filters.devices.ingress_ifindexes.contains(uplink.ifindex)) {
     return fmt::format("{} has an ingress filter", uplink.name);
   }
-  const auto find_difference = [&](wire::Ipv4Address peer) -> const Chain* {
+  const auto find_difference = [&](wire::Ipv4Address peer,
+                                   const std::string& lookup_results) -> const Chain* {
     const auto evaluate = [&](uint16_t port) {
       return evaluate_inbound(filters.firewall, {peer, host.address, wire::kFirstLanePort, port},
-                              uplink);
+                              uplink, lookup_results);
     };
     const auto [milder, stricter] =
         std::minmax({evaluate(host.vxlan_port), evaluate(kGeneveUdpPort)},
@@ -110,14 +145,27 @@ std::optional<std::string> find_geneve_obstacle(const HostFilters& filters,
         (stricter.treatment == Treatment::kDropped && milder.treatment == Treatment::kDropped);
     return is_alike ? nullptr : stricter.chain;
   };
-  if (find_difference(0) == nullptr) {
-    return std::nullopt;
+  for (const std::string& lookup_results : list_lookup_results(filters.firewall)) {
+    if (find_difference(0, lookup_results) == nullptr) {
+      continue;
+    }
+    for (const wire::Ipv4Address peer : peers) {
+      if (const Chain* chain = find_difference(peer, lookup_results)) {
+        return fmt::format("{} does not simply accept UDP ports {} and {} from {}",
+                           chain->description, host.vxlan_port, kGeneveUdpPort,
+                           common::format_ipv4(peer));
+      }
+    }
   }
-  for (const wire::Ipv4Address peer : peers) {
-    if (const Chain* chain = find_difference(peer)) {
-      return fmt::format("{} does not simply accept UDP ports {} and {} from {}",
-                         chain->description, host.vxlan_port, kGeneveUdpPort,
-                         common::format_ipv4(peer));
+  return std::nullopt;
+}
+
+/// Returns the first attribute above `last_known_type` that is not 0.
+std::optional<uint16_t> find_unknown_setting(const Attributes& settings, uint16_t last_known_type) {
+  for (auto entry = settings.upper_bound(last_known_type); entry != settings.end(); ++entry) {
+    // An attribute without a payload is a flag that is set.
+    if (entry->second.empty() || entry->second.find_first_not_of('\0') != std::string::npos) {
+      return entry->first;
     }
   }
   return std::nullopt;
@@ -131,7 +179,8 @@ std::optional<std::string> find_port_obstacle(const HostFilters& filters, const 
   }
   for (const auto& [type, name] : {std::pair(IFLA_BRPORT_LOCKED, "locked"),
                                    {IFLA_BRPORT_NEIGH_SUPPRESS, "neigh_suppress"},
-                                   {IFLA_BRPORT_PROXYARP, "proxy_arp"}}) {
+                                   {IFLA_BRPORT_PROXYARP, "proxy_arp"},
+                                   {IFLA_BRPORT_PROXYARP_WIFI, "proxy_arp_wifi"}}) {
     if (get_setting(type) != 0) {
       return fmt::format("port {} has the flag {}", port.name, name);
     }
@@ -142,42 +191,72 @@ std::optional<std::string> find_port_obstacle(const HostFilters& filters, const 
   if (filters.devices.ingress_ifindexes.contains(port.ifindex)) {
     return fmt::format("{} has an ingress filter", port.name);
   }
+  if (const auto type = find_unknown_setting(port.port_settings, kLastKnownPortSetting)) {
+    return fmt::format("port {} has the unknown netlink attribute {}", port.name, *type);
+  }
+  if (std::ranges::count(std::views::values(filters.lower_by_upper_ifindex), port.ifindex) != 0) {
+    return fmt::format("{} is below another device", port.name);
+  }
   return std::nullopt;
 }
 
 /// Returns a chain that can match a frame that `bridge` forwards from `input` to `output`, or null.
 const Chain* find_matching_chain(const HostFilters& filters, const Link& bridge, const Link& input,
                                  const Link& output) {
-  const auto is_forwarding_hook = [](const Chain& chain) {
-    return chain.hook == Hook::kPrerouting || chain.hook == Hook::kForward ||
-           chain.hook == Hook::kPostrouting;
-  };
-  const auto find_chain = [&](const Link& input_device, const Link& output_device,
-                              const std::function<bool(const Chain&)>& is_traversed) {
-    PacketDescription frame;
-    frame.set_input_device(input_device.name, input_device.ifindex);
-    frame.set_output_device(output_device.name, output_device.ifindex);
-    return evaluate_ruleset(filters.firewall, frame, is_traversed, /*stops_at_match=*/true).chain;
-  };
-  const Chain* chain = find_chain(input, output, [&](const Chain& candidate) {
-    return is_device_chain(candidate, Hook::kIngress, input) ||
-           is_device_chain(candidate, Hook::kEgress, output) ||
-           (candidate.family == Family::kBridge && is_forwarding_hook(candidate));
-  });
-  if (chain != nullptr || (!filters.has_bridge_netfilter &&
-                           bridge.settings.get_integer(IFLA_BR_NF_CALL_IPTABLES) == 0 &&
-                           bridge.settings.get_integer(IFLA_BR_NF_CALL_IP6TABLES) == 0)) {
-    return chain;
+  const bool calls_ip_hooks = filters.has_bridge_netfilter ||
+                              bridge.settings.get_integer(IFLA_BR_NF_CALL_IPTABLES) != 0 ||
+                              bridge.settings.get_integer(IFLA_BR_NF_CALL_IP6TABLES) != 0;
+  if (filters.firewall.empty()) {
+    return nullptr;
   }
-  return find_chain(bridge, bridge, [&](const Chain& candidate) {
-    return candidate.family <= Family::kInet && is_forwarding_hook(candidate);
-  });
+  const Link no_device;
+  for (const Hook hook :
+       {Hook::kIngress, Hook::kPrerouting, Hook::kForward, Hook::kPostrouting, Hook::kEgress}) {
+    const bool has_input = hook != Hook::kPostrouting && hook != Hook::kEgress;
+    const bool has_output = hook != Hook::kIngress && hook != Hook::kPrerouting;
+    const auto find_chain = [&](const Link& input_device, const Link& output_device,
+                                const std::function<bool(const Chain&)>& is_traversed) {
+      PacketDescription frame;
+      const Link& visible_input = has_input ? input_device : no_device;
+      const Link& visible_output = has_output ? output_device : no_device;
+      frame.set_input_device(visible_input.name, visible_input.ifindex);
+      frame.set_output_device(visible_output.name, visible_output.ifindex);
+      return evaluate_ruleset(filters.firewall, frame, is_traversed, /*stops_at_match=*/true).chain;
+    };
+    const bool is_device_hook = hook == Hook::kIngress || hook == Hook::kEgress;
+    const Chain* chain = find_chain(input, output, [&](const Chain& candidate) {
+      return is_device_hook ? is_device_chain(candidate, hook, has_input ? input : output)
+                            : candidate.family == Family::kBridge && candidate.hook == hook;
+    });
+    if (chain == nullptr && calls_ip_hooks && !is_device_hook) {
+      chain = find_chain(bridge, bridge, [&](const Chain& candidate) {
+        return candidate.family <= Family::kInet && candidate.hook == hook;
+      });
+    }
+    if (chain != nullptr) {
+      return chain;
+    }
+  }
+  return nullptr;
 }
 
 std::optional<std::string> find_bypass_obstacle(const HostFilters& filters, const Link& bridge,
                                                 const Link& tunnel, const Link& port) {
   if (bridge.settings.get_integer(IFLA_BR_VLAN_FILTERING) != 0) {
     return fmt::format("bridge {} has vlan_filtering", bridge.name);
+  }
+  if (const auto type = find_unknown_setting(bridge.settings, kLastKnownBridgeSetting)) {
+    return fmt::format("bridge {} has the unknown netlink attribute {}", bridge.name, *type);
+  }
+  if (const uint32_t options =
+          std::bit_cast<br_boolopt_multi>(bridge.settings.get_integer(IFLA_BR_MULTI_BOOLOPT))
+              .optval;
+      options >> kLastKnownBridgeOption > 1) {
+    return fmt::format("bridge {} has unknown bits in its options {:#x}", bridge.name, options);
+  }
+  // That of a guest's port runs before the classifier.
+  if (tunnel.has_xdp_program) {
+    return fmt::format("{} has an XDP program", tunnel.name);
   }
   if (tunnel.port_settings.get_integer(IFLA_BRPORT_ISOLATED) != 0 &&
       port.port_settings.get_integer(IFLA_BRPORT_ISOLATED) != 0) {

@@ -2,6 +2,7 @@
 // No I/O.
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 
@@ -24,6 +25,8 @@ struct HostFilters {
   io::firewall::Ruleset firewall;
   io::IpsecPolicies ipsec;
   FilteredDevices devices;
+  /// The devices that is_stacked_device(), with the ifindex of the one below each.
+  std::map<int, int> lower_by_upper_ifindex;
   /// br_netfilter passes the frames of all bridges to the IP firewall.
   bool has_bridge_netfilter = false;
 };

@@ -13,29 +13,64 @@
 #include "io/firewall/extensions.h"
 
 // These conflict with the C library's headers unless they come after them.
+#include <linux/netfilter_arp/arp_tables.h>
 #include <linux/netfilter_ipv4/ip_tables.h>
 #include <linux/netfilter_ipv6/ip6_tables.h>
 
 namespace overlay::io::firewall {
 namespace {
 
-/// Asking for a table loads its module, so this returns only those whose module is loaded.
-std::vector<std::string> list_loaded_tables(std::string_view module_prefix) {
+/// EBT_SO_GET_INFO, whose header is not valid C++.
+constexpr int kEbtablesGetInfo = 128;
+constexpr std::array kTableNames = {"filter", "mangle", "nat", "raw", "security"};
+
+common::FileDescriptor create_socket(int domain) {
+  return common::check_descriptor(::socket(domain, SOCK_DGRAM | SOCK_CLOEXEC, 0),
+                                  "create UDP socket");
+}
+
+/// Only root can read the list at `list_path`. Any other user asks for each table's entries with
+/// the socket option `option`. That loads no module, but gives the network namespace an empty copy
+/// of each table that the kernel has.
+template <typename Request>
+std::vector<std::string> list_tables(const char* list_path, int domain, int level, int option) {
+  if (std::ifstream list(list_path); list) {
+    return {std::istream_iterator<std::string>(list), {}};
+  }
   std::vector<std::string> names;
-  for (const char* name : {"broute", "filter", "mangle", "nat", "raw", "security"}) {
-    if (::access(fmt::format("/sys/module/{}_{}", module_prefix, name).c_str(), F_OK) == 0) {
+  if (::access(list_path, F_OK) != 0 && errno == ENOENT) {
+    return names;
+  }
+  const common::FileDescriptor socket = create_socket(domain);
+  for (const std::string_view name : kTableNames) {
+    Request request{};
+    name.copy(request.name, sizeof request.name - 1);
+    socklen_t size = sizeof request;
+    // No table has the size 0, so one that exists gives an error too. IPv4 and IPv6 have EAGAIN for
+    // it, and ARP has EINVAL.
+    if (::getsockopt(socket.get(), level, option, &request, &size) == 0 || errno != ENOENT) {
       names.emplace_back(name);
     }
   }
   return names;
 }
 
-/// Only root can read the exact list.
-std::vector<std::string> list_tables(const char* list_path, std::string_view module_prefix) {
-  if (std::ifstream list(list_path); list) {
-    return {std::istream_iterator<std::string>(list), {}};
+/// Asking ebtables for a table loads its module, so the rules are not read.
+std::vector<std::string> list_bridge_tables() {
+  socklen_t size = 0;
+  if (::getsockopt(create_socket(AF_INET).get(), SOL_IP, kEbtablesGetInfo, nullptr, &size) < 0 &&
+      errno == ENOPROTOOPT) {
+    return {};
   }
-  return list_loaded_tables(module_prefix);
+  // A table can be built in only if ebtables is, and then nothing tells.
+  const bool is_built_in = ::access("/sys/module/ebtables/initstate", F_OK) != 0;
+  std::vector<std::string> names;
+  for (const char* name : {"broute", "filter", "nat"}) {
+    if (is_built_in || ::access(fmt::format("/sys/module/ebtable_{}", name).c_str(), F_OK) == 0) {
+      names.emplace_back(name);
+    }
+  }
+  return names;
 }
 
 template <typename Structure>
@@ -141,12 +176,37 @@ Expression convert_target(std::string_view bytes, size_t next_offset,
   return verdict == XT_RETURN ? Statement::kReturn : Statement::kEffect;
 }
 
+/// False if the FORWARD chain of arptables-legacy has no rule, and accepts.
+bool may_filter_forwarded_arp() {
+  if (list_tables<arpt_get_entries>("/proc/thread-self/net/arp_tables_names", AF_INET, SOL_IP,
+                                    ARPT_SO_GET_ENTRIES)
+          .empty()) {
+    return false;
+  }
+  const common::FileDescriptor socket = create_socket(AF_INET);
+  arpt_getinfo info = {.name = "filter"};
+  socklen_t size = sizeof info;
+  if (::getsockopt(socket.get(), SOL_IP, ARPT_SO_GET_INFO, &info, &size) < 0 ||
+      info.hook_entry[NF_ARP_FORWARD] != info.underflow[NF_ARP_FORWARD]) {
+    return true;
+  }
+  std::string reply =
+      make_bytes(arpt_get_entries{.name = "filter", .size = info.size}) + std::string(info.size, 0);
+  size = reply.size();
+  if (::getsockopt(socket.get(), SOL_IP, ARPT_SO_GET_ENTRIES, reply.data(), &size) < 0) {
+    return true;
+  }
+  const size_t offset = sizeof(arpt_get_entries) + info.underflow[NF_ARP_FORWARD];
+  return view_structure<xt_standard_target>(
+             reply, offset + view_structure<arpt_entry>(reply, offset).target_offset)
+             .verdict != -NF_ACCEPT - 1;
+}
+
 }  // namespace
 
 template <typename Version>
 LegacyTables::IpTable LegacyTables::read_ip_table(const std::string& name) {
-  const auto socket = common::check_descriptor(
-      ::socket(Version::kDomain, SOCK_DGRAM | SOCK_CLOEXEC, 0), "create UDP socket");
+  const common::FileDescriptor socket = create_socket(Version::kDomain);
   const std::string operation = fmt::format("read table {} of {}", name, Version::kProgram);
   ipt_getinfo info{};
   std::string reply;
@@ -181,14 +241,16 @@ LegacyTables::IpTable LegacyTables::read_ip_table(const std::string& name) {
 
 LegacyTables LegacyTables::read_from_kernel() {
   LegacyTables tables;
-  for (const std::string& name : list_tables("/proc/thread-self/net/ip_tables_names", "iptable")) {
+  for (const std::string& name : list_tables<ipt_get_entries>(
+           "/proc/thread-self/net/ip_tables_names", AF_INET, SOL_IP, IPT_SO_GET_ENTRIES)) {
     tables.ipv4_tables_[name] = read_ip_table<Ipv4>(name);
   }
-  for (const std::string& name :
-       list_tables("/proc/thread-self/net/ip6_tables_names", "ip6table")) {
+  for (const std::string& name : list_tables<ip6t_get_entries>(
+           "/proc/thread-self/net/ip6_tables_names", AF_INET6, SOL_IPV6, IP6T_SO_GET_ENTRIES)) {
     tables.ipv6_tables_[name] = read_ip_table<Ipv6>(name);
   }
-  tables.bridge_table_names_ = list_loaded_tables("ebtable");
+  tables.bridge_table_names_ = list_bridge_tables();
+  tables.may_filter_arp_ = may_filter_forwarded_arp();
   return tables;
 }
 
@@ -245,10 +307,12 @@ void LegacyTables::append_chains(Ruleset& ruleset) const {
     append_ip_chains<Ipv6>(name, table, ruleset);
   }
   for (const std::string& name : bridge_table_names_) {
-    ruleset.push_back({.description = fmt::format("ebtables-legacy's table {}", name),
-                       .family = Family::kBridge,
-                       .hook = Hook::kForward,
-                       .rules = {{Statement::kEffect}}});
+    ruleset.push_back(make_opaque_chain(fmt::format("ebtables-legacy's table {}", name),
+                                        Family::kBridge, Hook::kForward));
+  }
+  if (may_filter_arp_) {
+    ruleset.push_back(
+        make_opaque_chain("chain FORWARD of arptables-legacy", Family::kBridge, Hook::kForward));
   }
 }
 

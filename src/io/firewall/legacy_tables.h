@@ -1,5 +1,5 @@
-// The tables of iptables-legacy, ip6tables-legacy and ebtables-legacy. Linux announces no change of
-// them, so they must be polled.
+// The tables of the legacy iptables, ip6tables, arptables and ebtables. Linux announces no change
+// of them, so they must be polled.
 #pragma once
 
 #include <array>
@@ -14,8 +14,8 @@ class LegacyTables {
   /// Loads no kernel module. Throws std::runtime_error.
   static LegacyTables read_from_kernel();
 
-  /// The rules of ebtables are not read, so each of its tables gets a chain with an effect on every
-  /// packet.
+  /// The rules of arptables and ebtables are not read, so they get chains with an effect on every
+  /// bridged frame.
   void append_chains(Ruleset& ruleset) const;
 
   bool operator==(const LegacyTables&) const = default;
@@ -39,6 +39,7 @@ class LegacyTables {
   std::map<std::string, IpTable> ipv4_tables_;
   std::map<std::string, IpTable> ipv6_tables_;
   std::vector<std::string> bridge_table_names_;
+  bool may_filter_arp_ = false;
 };
 
 }  // namespace overlay::io::firewall

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <net/if.h>
+#include <netinet/ip.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
 
@@ -25,8 +26,10 @@ namespace {
 class Attribute {
  public:
   Attribute() = default;
+  explicit Attribute(std::string_view payload) : payload_(payload) {}
   explicit Attribute(const nlattr* attribute)
-      : payload_(static_cast<const char*>(::nla_data(attribute)), ::nla_len(attribute)) {}
+      : payload_(static_cast<const char*>(::nla_data(attribute)), ::nla_len(attribute)),
+        type_(::nla_type(attribute)) {}
   explicit Attribute(const nlmsghdr* header)
       : payload_(reinterpret_cast<const char*>(::nlmsg_attrdata(header, sizeof(nfgenmsg))),
                  ::nlmsg_attrlen(header, sizeof(nfgenmsg))) {}
@@ -45,6 +48,11 @@ class Attribute {
     }
     return children;
   }
+  bool has_child_above(int max_type) const {
+    return std::ranges::any_of(list_children(),
+                               [&](const Attribute& child) { return child.type_ > max_type; });
+  }
+  int get_type() const { return type_; }
   std::string_view get_payload() const { return payload_; }
   std::string get_text() const { return std::string(payload_.substr(0, payload_.find('\0'))); }
   std::string get_value() const { return std::string((*this)[NFTA_DATA_VALUE].payload_); }
@@ -64,7 +72,33 @@ class Attribute {
   const nlattr* get_first_child() const { return reinterpret_cast<const nlattr*>(payload_.data()); }
 
   std::string_view payload_;
+  int type_ = 0;
 };
+
+/// Debian 12's headers lack NFTA_DEVICE_PREFIX.
+constexpr int kDevicePrefixAttribute = 2;
+/// Linux walks a set from its start for each part of a dump, which takes 6 s for 400,000 elements.
+constexpr size_t kMaxSetSize = 8192;
+
+/// The expressions that are understood, each with the last of its attributes that is.
+const std::map<std::string, int> kLastAttributes = {{"bitwise", NFTA_BITWISE_DATA},
+                                                    {"byteorder", NFTA_BYTEORDER_SIZE},
+                                                    {"cmp", NFTA_CMP_DATA},
+                                                    {"counter", NFTA_COUNTER_PAD},
+                                                    {"ct", NFTA_CT_SREG},
+                                                    {"exthdr", NFTA_EXTHDR_SREG},
+                                                    {"fib", NFTA_FIB_FLAGS},
+                                                    {"hash", NFTA_HASH_TYPE},
+                                                    {"immediate", NFTA_IMMEDIATE_DATA},
+                                                    {"limit", NFTA_LIMIT_PAD},
+                                                    {"lookup", NFTA_LOOKUP_FLAGS},
+                                                    {"match", NFTA_MATCH_INFO},
+                                                    {"meta", NFTA_META_SREG},
+                                                    {"notrack", 0},
+                                                    {"numgen", NFTA_NG_OFFSET},
+                                                    {"payload", NFTA_PAYLOAD_CSUM_FLAGS},
+                                                    {"range", NFTA_RANGE_TO_DATA},
+                                                    {"target", NFTA_TARGET_INFO}};
 
 /// The table's name is attribute 1 of every message about a table or its contents.
 std::string get_table_name(const Attribute& message) { return message[NFTA_TABLE_NAME].get_text(); }
@@ -172,28 +206,63 @@ std::string decrement_number(std::string number) {
   return number;
 }
 
+/// Returns nothing, which stands for all devices, if an attribute is not understood.
+std::vector<DevicePattern> convert_devices(const Attribute& hook) {
+  std::vector<DevicePattern> devices;
+  for (const Attribute& device : hook[NFTA_HOOK_DEVS].list_children()) {
+    devices.push_back({device.get_text(), device.get_type() == kDevicePrefixAttribute});
+  }
+  if (const Attribute device = hook[NFTA_HOOK_DEV]) {
+    devices.push_back({device.get_text()});
+  }
+  if (hook.has_child_above(NFTA_HOOK_DEVS) ||
+      hook[NFTA_HOOK_DEVS].has_child_above(kDevicePrefixAttribute)) {
+    devices.clear();
+  }
+  return devices;
+}
+
+bool ends_with_address_load(const Rule& rule, uint32_t destination) {
+  const Load* load = rule.empty() ? nullptr : std::get_if<Load>(&rule.back());
+  return load != nullptr && load->field == Field::kNetworkHeader &&
+         load->destination == destination && load->size == sizeof(in_addr) &&
+         (load->offset == offsetof(iphdr, saddr) || load->offset == offsetof(iphdr, daddr));
+}
+
 class Reader {
  public:
-  Reader(nl_sock* socket, Ruleset& ruleset) : socket_(socket), ruleset_(ruleset) {}
+  /// It replaces `socket` in order to end a dump early.
+  Reader(NetlinkSocket& socket, Ruleset& ruleset) : socket_(socket), ruleset_(ruleset) {}
 
   void read_chains() {
     dump_objects(NFT_MSG_GETTABLE, [&](uint8_t family, const Attribute& table) {
-      if (kFamilies.contains(family) && !is_own_table(get_table_name(table)) &&
-          (table[NFTA_TABLE_FLAGS].get_number() & NFT_TABLE_F_DORMANT) == 0) {
-        tables_[{family, get_table_name(table)}];
+      // The ARP family has no hook for forwarded frames.
+      if (family == NFPROTO_ARP || is_own_table(get_table_name(table)) ||
+          (table[NFTA_TABLE_FLAGS].get_number() & NFT_TABLE_F_DORMANT) != 0) {
+        return;
       }
+      if (!kFamilies.contains(family)) {
+        throw std::runtime_error(
+            fmt::format("interpret family {} of table {}", family, get_table_name(table)));
+      }
+      tables_[{family, get_table_name(table)}];
     });
     if (tables_.empty()) {
       return;
     }
     dump_contents(NFT_MSG_GETCHAIN, &Reader::add_chain);
     dump_contents(NFT_MSG_GETSET, &Reader::add_set);
+    dump_contents(NFT_MSG_GETRULE, &Reader::store_rule);
     for (auto& [key, table] : tables_) {
       for (auto& [name, set] : table.sets) {
-        read_elements(key, table, name, set);
+        if (set.is_known && set.has_lookup) {
+          read_elements(key, table, name, set);
+        }
+      }
+      for (const std::string& message : table.rule_messages) {
+        add_rule(table, Attribute(message));
       }
     }
-    dump_contents(NFT_MSG_GETRULE, &Reader::add_rule);
   }
 
  private:
@@ -205,23 +274,38 @@ class Reader {
     std::optional<Expression> verdict;
   };
 
-  /// Only the sets whose elements change by transactions alone, and have one range each.
   struct Set {
+    /// Its elements change by transactions alone, have one range each, and are all in `elements`.
+    bool is_known = false;
     bool has_intervals = false;
+    /// A lookup runs them, and they can count or limit.
+    bool has_expressions = false;
+    bool has_lookup = false;
+    uint32_t key_size = 0;
     std::vector<Element> elements;
   };
 
   struct Table {
     std::map<std::string, size_t> chain_indexes;
     std::map<std::string, Set> sets;
+    std::vector<std::string> rule_messages;
   };
 
   void run_dump(const nftables::Message& request,
                 const std::function<void(uint8_t, const Attribute&)>& visit) {
     constexpr std::string_view kOperation = "list the nftables rules";
-    const int result = run_query(socket_, request, [&](nlmsghdr* header) {
-      visit(static_cast<const nfgenmsg*>(::nlmsg_data(header))->nfgen_family, Attribute(header));
+    std::exception_ptr error;
+    const int result = run_query(socket_.get(), request, [&](nlmsghdr* header) {
+      // No exception may unwind libnl.
+      try {
+        visit(static_cast<const nfgenmsg*>(::nlmsg_data(header))->nfgen_family, Attribute(header));
+      } catch (const std::runtime_error&) {
+        error = std::current_exception();
+      }
     });
+    if (error) {
+      std::rethrow_exception(error);
+    }
     if (result != -NLE_OBJ_NOTFOUND) {
       check_dump_result(result, kOperation);
     }
@@ -252,28 +336,44 @@ class Reader {
       return;
     }
     const uint32_t number = hook[NFTA_HOOK_HOOKNUM].get_number();
+    if (number > (family == NFPROTO_NETDEV ? +NF_NETDEV_EGRESS : +NF_INET_INGRESS)) {
+      throw std::runtime_error(fmt::format("interpret hook {} of {}", number, chain.description));
+    }
     if (family == NFPROTO_NETDEV) {
       chain.hook = number == NF_NETDEV_INGRESS ? Hook::kIngress : Hook::kEgress;
     } else {
       chain.hook = static_cast<Hook>(number);
     }
     chain.priority = static_cast<int>(hook[NFTA_HOOK_PRIORITY].get_number());
-    chain.drops_by_default = message[NFTA_CHAIN_POLICY].get_number() == NF_DROP;
-    for (const Attribute& device : hook[NFTA_HOOK_DEVS].list_children()) {
-      chain.device_names.push_back(device.get_text());
-    }
-    if (const Attribute device = hook[NFTA_HOOK_DEV]) {
-      chain.device_names.push_back(device.get_text());
-    }
+    chain.drops_by_default = message[NFTA_CHAIN_POLICY].get_number() != NF_ACCEPT;
+    chain.devices = convert_devices(hook);
   }
 
   // NOLINTNEXTLINE(readability-convert-member-functions-to-static): for dump_contents().
   void add_set(uint8_t /*family*/, Table& table, const Attribute& message) {
     const uint32_t flags = message[NFTA_SET_FLAGS].get_number();
-    const bool has_intervals = (flags & NFT_SET_INTERVAL) != 0;
-    if ((flags & (NFT_SET_EVAL | NFT_SET_TIMEOUT | NFT_SET_EXPR)) == 0 && !message[NFTA_SET_EXPR] &&
-        !(has_intervals && (flags & NFT_SET_CONCAT) != 0)) {
-      table.sets[message[NFTA_SET_NAME].get_text()].has_intervals = has_intervals;
+    constexpr uint32_t kKnownFlags =
+        NFT_SET_ANONYMOUS | NFT_SET_CONSTANT | NFT_SET_INTERVAL | NFT_SET_MAP | NFT_SET_CONCAT;
+    Set& set = table.sets[message[NFTA_SET_NAME].get_text()];
+    set.has_intervals = (flags & NFT_SET_INTERVAL) != 0;
+    set.has_expressions = message[NFTA_SET_EXPR] || message[NFTA_SET_EXPRESSIONS];
+    set.key_size = message[NFTA_SET_KEY_LEN].get_number();
+    set.is_known = (flags & ~kKnownFlags) == 0 && !set.has_expressions &&
+                   (!set.has_intervals || (flags & NFT_SET_CONCAT) == 0);
+  }
+
+  // NOLINTNEXTLINE(readability-convert-member-functions-to-static): for dump_contents().
+  void store_rule(uint8_t /*family*/, Table& table, const Attribute& message) {
+    table.rule_messages.emplace_back(message.get_payload());
+    for (const Attribute& expression : message[NFTA_RULE_EXPRESSIONS].list_children()) {
+      const std::string name = expression[NFTA_EXPR_NAME].get_text();
+      const Attribute data = expression[NFTA_EXPR_DATA];
+      if (name == "lookup") {
+        table.sets[data[NFTA_LOOKUP_SET].get_text()].has_lookup = true;
+      } else if (name == "dynset") {
+        // Linux announces no change that a packet makes, and requires no flag for it.
+        table.sets[data[NFTA_DYNSET_SET_NAME].get_text()].is_known = false;
+      }
     }
   }
 
@@ -283,9 +383,20 @@ class Reader {
     ::nla_put_string(request.get(), NFTA_SET_ELEM_LIST_TABLE, key.second.c_str());
     ::nla_put_string(request.get(), NFTA_SET_ELEM_LIST_SET, name.c_str());
     std::vector<std::string> interval_ends;
+    // libnl calls this before each message.
+    ::nl_socket_modify_cb(
+        socket_.get(), NL_CB_MSG_IN, NL_CB_CUSTOM,
+        [](nl_msg*, void* argument) -> int {
+          return static_cast<Set*>(argument)->elements.size() > kMaxSetSize ? NL_STOP : NL_OK;
+        },
+        &set);
     run_dump(request, [&](uint8_t, const Attribute& message) {
       for (const Attribute& element : message[NFTA_SET_ELEM_LIST_ELEMENTS].list_children()) {
         std::string value = element[NFTA_SET_ELEM_KEY].get_value();
+        set.has_expressions |= element[NFTA_SET_ELEM_EXPR] || element[NFTA_SET_ELEM_EXPRESSIONS];
+        // The element `*` has no key.
+        set.is_known &= !value.empty() && !set.has_expressions &&
+                        !element.has_child_above(NFTA_SET_ELEM_USERDATA);
         if ((element[NFTA_SET_ELEM_FLAGS].get_number() & NFT_SET_ELEM_INTERVAL_END) != 0) {
           interval_ends.push_back(std::move(value));
         } else {
@@ -294,6 +405,11 @@ class Reader {
         }
       }
     });
+    ::nl_socket_modify_cb(socket_.get(), NL_CB_MSG_IN, NL_CB_DEFAULT, nullptr, nullptr);
+    if (set.elements.size() > kMaxSetSize) {
+      set.is_known = false;
+      socket_ = nftables::open_rule_socket();
+    }
     std::ranges::sort(interval_ends);
     for (Element& element : set.elements) {
       if (set.has_intervals) {
@@ -322,7 +438,7 @@ class Reader {
     return code == NFT_RETURN ? Statement::kReturn : Statement::kEffect;
   }
 
-  void add_rule(uint8_t /*family*/, Table& table, const Attribute& message) {
+  void add_rule(Table& table, const Attribute& message) {
     const auto chain = table.chain_indexes.find(message[NFTA_RULE_CHAIN].get_text());
     if (chain == table.chain_indexes.end()) {
       return;
@@ -332,7 +448,10 @@ class Reader {
     for (const Attribute& expression : message[NFTA_RULE_EXPRESSIONS].list_children()) {
       const std::string name = expression[NFTA_EXPR_NAME].get_text();
       const Attribute data = expression[NFTA_EXPR_DATA];
-      if (name != "lookup") {
+      if (const auto last = kLastAttributes.find(name);
+          last == kLastAttributes.end() || data.has_child_above(last->second)) {
+        rule.emplace_back(Statement::kEffect);
+      } else if (name != "lookup") {
         append_expression(rule, table, name, data);
       } else if (!append_lookup(rule, table, data, rules)) {
         return;
@@ -342,20 +461,26 @@ class Reader {
   }
 
   /// A verdict map ends `rule`, and becomes one of `rules` for each element. Then returns false.
-  static bool append_lookup(Rule& rule, const Table& table, const Attribute& data,
-                            std::vector<Rule>& rules) {
-    const auto set = table.sets.find(data[NFTA_LOOKUP_SET].get_text());
+  bool append_lookup(Rule& rule, const Table& table, const Attribute& data,
+                     std::vector<Rule>& rules) {
+    const Set& set = table.sets.at(data[NFTA_LOOKUP_SET].get_text());
     const Attribute destination = data[NFTA_LOOKUP_DREG];
     const bool is_verdict_map = destination && destination.get_number() == NFT_REG_VERDICT;
     Match match = {.is_inverted = (data[NFTA_LOOKUP_FLAGS].get_number() & NFT_LOOKUP_F_INV) != 0,
                    .source = data[NFTA_LOOKUP_SREG].get_register()};
-    // The element `*` has no key.
-    if (set == table.sets.end() ||
-        std::ranges::any_of(set->second.elements,
-                            [](const Element& element) { return element.range.first.empty(); })) {
-      rule.emplace_back(is_verdict_map ? Statement::kEffect : Statement::kUnknownMatch);
+    if (!set.is_known && is_verdict_map) {
+      rule.emplace_back(Statement::kEffect);
+    } else if (set.has_expressions) {
+      rule.insert(rule.end(), {Statement::kUnknownMatch, Statement::kCount});
+    } else if (!set.is_known && set.key_size == sizeof(in_addr) &&
+               ends_with_address_load(rule, match.source)) {
+      rule.emplace_back(Load{Field::kAddressLookups, address_lookup_count_++, 1, kScratchRegister});
+      rule.emplace_back(
+          Match{{{make_bytes(true), make_bytes(true)}}, match.is_inverted, kScratchRegister});
+    } else if (!set.is_known) {
+      rule.emplace_back(Statement::kUnknownMatch);
     } else if (is_verdict_map) {
-      for (const Element& element : set->second.elements) {
+      for (const Element& element : set.elements) {
         if (element.verdict) {
           match.ranges = {element.range};
           Rule& branch = rules.emplace_back(rule);
@@ -364,7 +489,7 @@ class Reader {
       }
       return false;
     } else {
-      for (const Element& element : set->second.elements) {
+      for (const Element& element : set.elements) {
         match.ranges.push_back(element.range);
       }
       rule.emplace_back(std::move(match));
@@ -410,8 +535,9 @@ class Reader {
     }
   }
 
-  nl_sock* socket_;
+  NetlinkSocket& socket_;
   Ruleset& ruleset_;
+  uint32_t address_lookup_count_ = 0;
   std::map<TableKey, Table> tables_;
 };
 
@@ -421,7 +547,7 @@ Ruleset NftablesMonitor::read_chains() {
   // After a failure, the socket may still have the rest of a dump.
   NetlinkSocket socket = query_socket_ ? std::move(query_socket_) : nftables::open_rule_socket();
   Ruleset ruleset;
-  Reader(socket.get(), ruleset).read_chains();
+  Reader(socket, ruleset).read_chains();
   query_socket_ = std::move(socket);
   return ruleset;
 }

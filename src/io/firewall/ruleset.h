@@ -32,12 +32,17 @@ enum class Field : uint8_t {
   kDestinationType,
   /// One byte.
   kIsBridged,
+  /// One byte for each lookup of a packet's IPv4 address in a set whose elements are not read: true
+  /// if the address is an element.
+  kAddressLookups,
 };
 
 enum ConnectionState : uint32_t { kNewConnection = 1 << 3, kUntrackedConnection = 1 << 6 };
 
 /// The registers are one array of bytes, and `destination` and `source` are offsets into it.
-inline constexpr size_t kRegisterSpaceSize = 80;
+inline constexpr size_t kRegisterSpaceSize = 84;
+/// Behind those of nftables.
+inline constexpr uint32_t kScratchRegister = 80;
 
 struct Load {
   Field field;
@@ -99,6 +104,11 @@ enum class Hook : uint8_t {
   kEgress
 };
 
+struct DevicePattern {
+  std::string name;
+  bool is_prefix = false;
+};
+
 struct Chain {
   /// For messages, such as "chain output of table inet filter".
   std::string description;
@@ -107,12 +117,20 @@ struct Chain {
   std::optional<Hook> hook;
   int priority = 0;
   /// Of an ingress or egress chain. Empty stands for all.
-  std::vector<std::string> device_names;
+  std::vector<DevicePattern> devices;
   bool drops_by_default = false;
   std::vector<Rule> rules;
 };
 
 using Ruleset = std::vector<Chain>;
+
+/// Stands for a hook whose rules are not read.
+inline Chain make_opaque_chain(std::string description, Family family, Hook hook) {
+  return {.description = std::move(description),
+          .family = family,
+          .hook = hook,
+          .rules = {{Statement::kEffect}}};
+}
 
 std::string make_bytes(const auto& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};

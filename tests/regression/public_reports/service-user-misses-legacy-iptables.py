@@ -9,23 +9,11 @@ It needs a kernel whose iptable_filter is built in. --control runs overlayd as r
 import os
 import time
 
-from harness import Fleet, LinuxGuest, run_command, run_scenario
-from report_setup import count_datagrams, get_port_path, open_udp_socket, require_condition
+from harness import Fleet, LinuxGuest, run_scenario
+from report_setup import (count_datagrams, get_port_path, open_udp_socket, require_condition,
+                          start_as_service_user)
 
 DENIED_PORT, OPEN_PORT = 161, 162
-SERVICE_USER_ID = 64123
-CAPABILITIES = "+bpf,+net_admin,+net_raw,+sys_admin,+sys_ptrace"
-
-
-def start_as_service_user(host):
-    for directory in (host.state_directory, host.runtime_directory):
-        directory.mkdir(exist_ok=True)
-    run_command("chmod", "-R", "a+rX", host.fleet.directory)
-    run_command("chown", "-R", SERVICE_USER_ID, host.directory, host.credentials)
-    host.start_daemon(
-        wrapper=["setpriv", f"--reuid={SERVICE_USER_ID}",
-                 f"--regid={SERVICE_USER_ID}", "--clear-groups",
-                 f"--inh-caps={CAPABILITIES}", f"--ambient-caps={CAPABILITIES}"])
 
 
 def run_trial(fleet, is_control):
