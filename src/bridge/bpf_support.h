@@ -25,6 +25,12 @@ inline long replace_l4_checksum(__sk_buff* skb, uint32_t offset, uint64_t old_va
   return call_helper<BPF_FUNC_l4_csum_replace>(skb, offset, old_value, new_value, flags);
 }
 
+/// False for a priority tag, whose packet Linux receives like an untagged one.
+inline bool has_vlan_id(const __sk_buff* skb) {
+  constexpr uint32_t kVlanIdMask = 0xfff;
+  return skb->vlan_present != 0 && (skb->vlan_tci & kVlanIdMask) != 0;
+}
+
 inline long push_vlan(__sk_buff* skb, uint32_t protocol, uint32_t tag) {
   return call_helper<BPF_FUNC_skb_vlan_push>(skb, protocol, tag);
 }

@@ -202,6 +202,7 @@ void Steering::remove_classifier(Netlink& netlink) {
       detach_program(link.ifindex, kHandBackSite);
       detach_program(link.ifindex, kQueueSite);
       detach_program(link.ifindex, kOrphanSite);
+      detach_program(link.ifindex, kLaneSite);
     }
   }
   remove_detour_entries(netlink);

@@ -33,6 +33,8 @@ inline constexpr ProgramSite kHandBackSite = {"overlay_copies", true, 0x4f58};
 /// See fast_path/transmit_queues.h.
 inline constexpr ProgramSite kQueueSite = {"overlay_queue", true, 0x4f59};
 inline constexpr ProgramSite kOrphanSite = {"overlay_orphan", true, 0x4f5a};
+/// See lane_packets.bpf.cc.
+inline constexpr ProgramSite kLaneSite = {"overlay_lane", true, 0x4f5b};
 /// Of all these on the clsact hook.
 inline constexpr uint32_t kFilterPriority = 1;
 

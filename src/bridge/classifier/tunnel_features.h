@@ -65,7 +65,7 @@ inline void readdress_group_packet(__sk_buff* skb, State& state) {
   constexpr uint32_t kPacketHost = 0, kPacketMulticast = 2;
   alignas(8) uint8_t ip[kIpv4HeaderSize];
   if (skb->pkt_type != kPacketMulticast || skb->protocol != swap_big_endian(kEtherTypeIpv4) ||
-      skb->vlan_present != 0 || load_bytes(skb, kEthernetHeaderSize, ip, sizeof ip) != 0 ||
+      has_vlan_id(skb) || load_bytes(skb, kEthernetHeaderSize, ip, sizeof ip) != 0 ||
       ip[9] != kProtocolUdp || ip[16] >> 4 != 0xe) {
     return;
   }

@@ -282,9 +282,12 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
     return kPunt;
   }
   datapath::PathDeliveries* deliveries = find_deliveries(packet);
-  const bool is_direct = mode == kReceiveDirect && is_parsed &&
-                         may_skip_stack(skb, packet, frame, group, now_ns) &&
-                         get_port_mode(slot_index) == kBypassPath;
+  const int64_t decapsulation_flags = mode == kReceiveDirect && is_parsed &&
+                                              may_skip_stack(skb, packet, frame, group, now_ns) &&
+                                              get_port_mode(slot_index) == kBypassPath
+                                          ? select_decapsulation_flags(skb)
+                                          : -1;
+  const bool is_direct = decapsulation_flags >= 0;
   if (deliveries != nullptr) {
     if (!is_direct) {
       copy_settled_deliveries(*tables, packet, *deliveries, now_ns);
@@ -292,7 +295,7 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
     record_last_packet(skb, packet, frame, is_parsed, now_ns, deliveries);
   }
   if (is_direct) {
-    if (!decapsulate_packet(skb, packet, frame)) {
+    if (!decapsulate_packet(skb, packet, frame, decapsulation_flags)) {
       return kDrop;
     }
     const DirectDelivery delivery = {admission, slot_index, packet.get_vni()};

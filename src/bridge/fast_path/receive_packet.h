@@ -3,6 +3,7 @@
 
 #include "bridge/fast_path/eligibility_maps.h"
 #include "bridge/fast_path/receive_maps.h"
+#include "bridge/fast_path/transmit_encapsulation.h"
 
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
@@ -171,12 +172,38 @@ inline bool convert_to_vxlan(__sk_buff* skb, TunnelPacket& packet, uint64_t opti
                      BPF_F_RECOMPUTE_CSUM) == 0;
 }
 
-/// Leaves only the inner `frame`, which must not be an aggregate.
-inline bool decapsulate_packet(__sk_buff* skb, const TunnelPacket& packet,
-                               const InnerFrame& frame) {
+/// Returns the flags for decapsulate_packet(), or -1 if the frame would keep skb->encapsulation. A
+/// veth pair and some NICs set that bit, and only a kernel with BPF_F_ADJ_ROOM_DECAP_L4_UDP clears
+/// it. A router or a tunnel device behind the guest's port would use the stale inner offsets.
+inline int64_t select_decapsulation_flags(__sk_buff* skb) {
+  // Debian 12's headers lack the flag.
+  constexpr uint64_t kDecapsulateUdp = 1 << 10;
+  // Linux refuses an unknown flag with EINVAL before it refuses this size with EFAULT.
+  constexpr uint32_t kInvalidSize = 0x1000;
+  if (shrink_packet(skb, kInvalidSize, BPF_ADJ_ROOM_MAC, kDecapsulateUdp) == -EFAULT) {
+    return kDecapsulateUdp;
+  }
+  return can_encapsulate(skb) ? 0 : -1;
+}
+
+/// Leaves only the inner `frame`, which must not be an aggregate, with the protocol, the hash and
+/// the queue that it has behind a VXLAN device.
+inline bool decapsulate_packet(__sk_buff* skb, const TunnelPacket& packet, const InnerFrame& frame,
+                               uint64_t flags) {
+  uint32_t outer_size = packet.get_frame_offset();
+  // Linux 6.1 lacks BPF_F_ADJ_ROOM_DECAP_L3_IPV6. This helper also enlarges the outer IP header.
+  if (frame.ether_type == kEtherTypeIpv6) {
+    if (call_helper<BPF_FUNC_skb_change_proto>(skb, uint32_t{swap_big_endian(kEtherTypeIpv6)},
+                                               uint64_t{0}) != 0) {
+      return false;
+    }
+    outer_size += kIpv6HeaderSize - kIpv4HeaderSize;
+  }
+  call_helper<BPF_FUNC_set_hash_invalid>(skb);
+  skb->queue_mapping = 0;
   alignas(8) uint8_t header[kEthernetHeaderSize];
   write_ethernet_header(header, frame.destination, frame.source, frame.ether_type);
-  return shrink_packet(skb, packet.get_frame_offset(), BPF_ADJ_ROOM_MAC, 0) == 0 &&
+  return shrink_packet(skb, outer_size, BPF_ADJ_ROOM_MAC, flags) == 0 &&
          store_bytes(skb, 0, header, sizeof header, 0) == 0;
 }
 

@@ -61,7 +61,7 @@ inline int send_on_route(__sk_buff* skb, datapath::TransmitTables& tables,
   LaneChoice choice = {};
   const PacketSummary summary = {frame.flow_hash, static_cast<uint8_t>(frame.traffic_class >> 2),
                                  frame.max_segment_size};
-  if (!select_lane(tables, route, key, summary, now_ns, choice)) {
+  if (!can_encapsulate(skb) || !select_lane(tables, route, key, summary, now_ns, choice)) {
     return kContinue;
   }
   const LaneTerms terms = choice.get_terms();
@@ -111,14 +111,17 @@ inline int send_returned_packet(__sk_buff* skb, State& state, uint32_t slot_inde
   TransmitTables* tables = find_value(transmit_map, 0);
   Slot* slot = find_value(slot_map, slot_index);
   InnerFrame frame = {};
-  if (tables == nullptr || slot == nullptr || !parse_inner_frame(skb, 0, frame) ||
-      frame.source != slot->mac) {
+  const bool is_supported = parse_inner_frame(skb, 0, frame);
+  if (tables == nullptr || slot == nullptr || frame.source != slot->mac) {
     return kContinue;
   }
   const auto key = make_route_key(vni, frame.source, frame.destination);
   TransmitRoute* route = find_route(get_bucket(*tables, key), key);
   if (route == nullptr) {
     return kContinue;
+  }
+  if (!is_supported) {
+    return kDrop;
   }
   // Segmentation would leave the relay's socket on the last segment only, and GRO behind a veth
   // pair would let that overtake the others. A clone has no socket.
@@ -190,9 +193,8 @@ inline int transmit_frame(__sk_buff* skb, State& state, uint32_t vni, Slot& sour
   if (route == nullptr) {
     return kContinue;
   }
-  const int action = is_supported && skb->vlan_present == 0 && can_encapsulate(skb, frame)
-                         ? send_on_route(skb, *tables, *route, key, frame, vni, counter)
-                         : kContinue;
+  const int action =
+      is_supported ? send_on_route(skb, *tables, *route, key, frame, vni, counter) : kContinue;
   if (action != kContinue) {
     return action;
   }

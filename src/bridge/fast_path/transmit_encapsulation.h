@@ -36,10 +36,11 @@ inline long add_outer_room(__sk_buff* skb, uint32_t size) {
                                                kEncapsulationFlags);
 }
 
-/// False for a guest's own tunnel packet with offloads, and for UDP fragmentation offload. Linux
-/// checks those before it refuses a room that is too small for the inner Ethernet header.
-inline bool can_encapsulate(__sk_buff* skb, const InnerFrame& frame) {
-  return frame.protocol == wire::kProtocolTcp || add_outer_room(skb, 0) == -EINVAL;
+/// False for a frame with a VLAN tag, which would stay on the outer packet, for one that Linux
+/// takes for a tunnel packet with offloads, and for UDP fragmentation offload. Linux checks the
+/// last two before it refuses a room that is too small for the inner Ethernet header.
+inline bool can_encapsulate(__sk_buff* skb) {
+  return skb->vlan_present == 0 && add_outer_room(skb, 0) == -EINVAL;
 }
 
 /// Returns `size` if it is from 1 to `max_size`, or 0, in a form whose range Linux 6.1 verifies.
@@ -107,7 +108,7 @@ inline bool encapsulate_packet(__sk_buff* skb, const datapath::TransmitSettings&
   const uint32_t size_mask = ip_size <= UINT16_MAX ? UINT16_MAX : 0;
   const uint32_t traffic_class =
       settings.traffic_classes[terms.port_index] | (frame.traffic_class & kEcnMask);
-  // Segmentation counts up from it. The offset separates the lanes and the workers.
+  // Segmentation counts up from it. lane_packets.bpf.cc replaces that of a packet without DF.
   const uint32_t identification =
       (choice.word >> datapath::kLaneCountShift) + (choice.lane_index << 12) + (source_port << 5);
   const uint32_t first_word = 0x45000000 | traffic_class << 16 | (ip_size & size_mask);

@@ -3,6 +3,7 @@
 #include <linux/pkt_cls.h>
 
 #include "bridge/bpf_support.h"
+#include "bridge/fast_path/lane_hash.h"
 #include "wire/format.h"
 #include "wire/headers.h"
 
@@ -37,10 +38,7 @@ extern "C" {
     if (!is_lane_port(source_port)) {
       return false;
     }
-    // Linux takes a hash of 0 for none.
-    *datagram = {
-        key, static_cast<uint32_t>((destination << 16 | source_port) * 0x9e3779b97f4a7c15 >> 32) |
-                 1U << 16};
+    *datagram = {key, overlay::bridge::hash_lane(destination, source_port)};
   } else if (datagram->key != key) {
     return false;
   }

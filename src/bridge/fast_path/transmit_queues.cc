@@ -9,9 +9,11 @@
 #include <linux/tc_act/tc_skbedit.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
+#include <spdlog/spdlog.h>
 
 #include "bridge/bpf_object.h"
 #include "bridge/clsact_qdisc.h"
+#include "bridge/fast_path/lane_packets.h"
 #include "bridge/uplink_offloads.h"
 #include "bridge/vxlan_network.h"
 #include "io/interface_request.h"
@@ -23,8 +25,6 @@ namespace overlay::bridge {
 namespace {
 
 constexpr std::chrono::seconds kRetryInterval(60);
-/// These select a flow by the packet's hash or socket.
-constexpr std::array<std::string_view, 4> kHashingQdiscs = {"fq_codel", "fq", "fq_pie", "cake"};
 constexpr size_t kHoldCapacityBytes = size_t{128} << 20;
 
 void put_queue_action(nl_msg* message, uint32_t queue_count) {
@@ -76,6 +76,16 @@ bool TransmitQueues::verify_devices(std::span<const Link> links) {
       prepare_device(links, *device);
     }
   }
+  // overlayd's own packets need the filter too, also toward a peer that is on the slow path.
+  for (const SteeringSlot& slot :
+       steering_.get_slots().subspan(kFirstUplinkSlot, kFirstGuestSlot - kFirstUplinkSlot)) {
+    const Link* uplink = find_link(links, static_cast<int>(slot.ifindex));
+    if (uplink != nullptr && !results_.contains(uplink->ifindex)) {
+      if (const std::optional<std::string> error = add_lane_filter(*uplink)) {
+        spdlog::debug("{}", *error);
+      }
+    }
+  }
   return results_ != previous_results;
 }
 
@@ -90,6 +100,9 @@ std::optional<uint32_t> TransmitQueues::find_queue_count(int ifindex) const {
 
 std::optional<std::string> TransmitQueues::add_filters(std::span<const Link> links,
                                                        const Link& device) {
+  if (std::optional<std::string> error = add_lane_filter(device)) {
+    return error;
+  }
   for (const Link* link : list_receiving_devices(links, device)) {
     // A TAP device on the bridge that has the host's address leads to no other host.
     if (!link->is_up || link->root_qdisc == "noqueue" || (link->kind == "tun" && link != &device)) {
@@ -105,29 +118,51 @@ std::optional<std::string> TransmitQueues::add_filters(std::span<const Link> lin
   return std::nullopt;
 }
 
+std::optional<std::string> TransmitQueues::add_lane_filter(const Link& link) {
+  try {
+    const auto hook_type = static_cast<HookType>(steering_.get_state().hook_type);
+    if (hook_type == HookType::kClsact &&
+        std::ranges::count(netlink_.list_qdiscs(link.ifindex), "clsact") == 0) {
+      change_device(link, [&] { add_qdisc(link); });
+    }
+    if (!lane_program_) {
+      lane_program_ = load_lane_program(steering_, link.ifindex);
+    }
+    attach_program(lane_program_.get(), link.ifindex, kLaneSite, hook_type);
+  } catch (const std::runtime_error& error) {
+    return fmt::format("{} lacks the filter {}: {}", link.name, kLaneSite.program_name,
+                       error.what());
+  }
+  return std::nullopt;
+}
+
 void TransmitQueues::prepare_nic(const Link& link) {
   if (link.root_qdisc == "mqprio" || link.root_qdisc == "taprio") {
     throw std::runtime_error(fmt::format("its {} qdisc selects them", link.root_qdisc));
   }
   const uint32_t queue_count = queue_counts_[link.ifindex] = get_transmit_queue_count(link);
-  const std::vector<std::string> qdiscs = netlink_.list_qdiscs(link.ifindex);
-  if (queue_count == 1 && std::ranges::find_first_of(qdiscs, kHashingQdiscs) == qdiscs.end()) {
+  const bool has_fq = std::ranges::count(netlink_.list_qdiscs(link.ifindex), "fq") != 0;
+  if (queue_count == 1 && !has_fq) {
     return;
   }
-  const bool has_fq = std::ranges::count(qdiscs, "fq") != 0;
   Nic& nic = nics_[link.ifindex];
   if (nic.queue_count == queue_count && nic.has_orphan_filter == has_fq &&
       find_program(link.ifindex, kQueueSite) &&
       (!has_fq || find_program(link.ifindex, kOrphanSite))) {
     return;
   }
+  change_device(link, [&] { add_filter(link, queue_count, has_fq); });
+  nic = {.queue_count = queue_count, .has_orphan_filter = has_fq};
+}
+
+void TransmitQueues::change_device(const Link& link, absl::FunctionRef<void()> change) {
   if (has_packet_hold(steering_)) {
     throw std::runtime_error("it gets its filter after the owner change");
   }
+  Nic& nic = nics_[link.ifindex];
   if (const auto now = std::chrono::steady_clock::now(); now >= nic.retry_time) {
     try {
-      add_filter(link, queue_count, has_fq);
-      nic = {.queue_count = queue_count, .has_orphan_filter = has_fq};
+      change();
       return;
     } catch (const std::runtime_error& error) {
       nic = {.retry_time = now + kRetryInterval, .error = error.what()};
@@ -136,19 +171,21 @@ void TransmitQueues::prepare_nic(const Link& link) {
   throw std::runtime_error(nic.error);
 }
 
-void TransmitQueues::add_filter(const Link& link, uint32_t queue_count, bool has_fq) {
+void TransmitQueues::add_qdisc(const Link& link) {
   // That qdisc would accept the filter and run it on ingress.
   if (std::ranges::count(netlink_.list_qdiscs(link.ifindex), "ingress") != 0) {
     throw std::runtime_error("its ingress qdisc excludes egress filters; replace it with clsact");
   }
+  const Destinations destinations(steering_);
+  PacketHold hold(netlink_, steering_, destinations, kHoldCapacityBytes);
+  add_clsact_qdisc_without_loss(netlink_, steering_, hold, link.ifindex);
+}
+
+void TransmitQueues::add_filter(const Link& link, uint32_t queue_count, bool has_fq) {
   const BpfObject object({queue_hash_object_begin, queue_hash_object_end}, {},
                          "load the queue filter");
   const common::FileDescriptor program = object.open_program(std::string(kQueueSite.program_name));
-  {
-    const Destinations destinations(steering_);
-    PacketHold hold(netlink_, steering_, destinations, kHoldCapacityBytes);
-    add_clsact_qdisc_without_loss(netlink_, steering_, hold, link.ifindex);
-  }
+  add_qdisc(link);
   nl_msg* message = nlmsg_alloc_simple(RTM_NEWTFILTER, NLM_F_CREATE | NLM_F_REPLACE);
   tcmsg header = {.tcm_ifindex = link.ifindex,
                   .tcm_handle = kQueueSite.filter_handle,

@@ -145,7 +145,9 @@ void KernelSource::limit_followers(protocol::Time now) {
 bool KernelSource::return_aggregate(wire::Bytes aggregate, protocol::Time now) {
   const wire::TransportHeader transport = wire::find_transport_header(aggregate);
   uint64_t identifier = kReturnRefused;
+  // The classifier would refuse a packet with a VLAN tag.
   if (transport.protocol == wire::kProtocolTcp &&
+      transport.link.size == wire::kEthernetHeaderSize &&
       transport.offset + sizeof identifier <= aggregate.size()) {
     std::memcpy(&identifier, &aggregate[transport.offset], sizeof identifier);
   }
