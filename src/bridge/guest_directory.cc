@@ -1,6 +1,7 @@
 #include "bridge/guest_directory.h"
 
 #include <set>
+#include <utility>
 
 #include "bridge/residency.h"
 #include "wire/headers.h"
@@ -19,10 +20,31 @@ using SlotBits = std::array<uint64_t, kSlotWordCount>;
 }  // namespace
 
 struct GuestDirectory::Snapshot {
+  using SlotByVm = std::map<datapath::VmKey, SteeringSlot*>;
+  /// By slot and address index.
+  using FurtherMacs = std::map<std::pair<const SteeringSlot*, uint32_t>, wire::MacAddress>;
+
   SteeringSlot* find_slot(datapath::VmKey vm) const {
-    const auto entry = slots_by_vm.find(vm);
-    return entry != slots_by_vm.end() && load_shared(entry->second->mac) == vm.mac ? entry->second
-                                                                                   : nullptr;
+    const auto find_in = [&](const SlotByVm& entries) {
+      const auto entry = entries.find(vm);
+      return entry != entries.end() && load_shared(entry->second->mac) == vm.mac ? entry->second
+                                                                                 : nullptr;
+    };
+    if (SteeringSlot* slot = find_in(slots_by_vm)) {
+      return slot;
+    }
+    const std::scoped_lock lock(announcement_mutex);
+    return find_in(announced_slots);
+  }
+  /// 0 if the slot has no address with that index.
+  wire::MacAddress find_further_mac(const SteeringSlot* slot, uint32_t index) const {
+    const std::scoped_lock lock(announcement_mutex);
+    for (const FurtherMacs* macs : {&std::as_const(announced_macs), &further_macs}) {
+      if (const auto entry = macs->find({slot, index}); entry != macs->end()) {
+        return entry->second;
+      }
+    }
+    return 0;
   }
   void notify_once() const {
     if (!is_notified.exchange(true)) {
@@ -48,9 +70,12 @@ struct GuestDirectory::Snapshot {
 
   std::shared_ptr<SteeringState> state;
   std::shared_ptr<SteeringSlot> slots;
-  std::map<datapath::VmKey, SteeringSlot*> slots_by_vm;
-  /// By slot and address index.
-  std::map<std::pair<const SteeringSlot*, uint32_t>, wire::MacAddress> further_macs;
+  SlotByVm slots_by_vm;
+  FurtherMacs further_macs;
+  /// Never held across a system call.
+  mutable std::mutex announcement_mutex;
+  mutable SlotByVm announced_slots;
+  mutable FurtherMacs announced_macs;
   /// The addresses that only one local guest may use.
   std::set<datapath::VmKey> exclusive_macs;
   std::shared_ptr<ReceiverSets> receiver_sets;
@@ -130,21 +155,20 @@ class GuestDirectory::Port final : public datapath::BridgePort {
 
   wire::MacAddress get_source(wire::Bytes frame) override {
     const uint32_t index = get_address_index(wire::load_mac(&frame[6]));
-    const auto snapshot = get_snapshot_with_address(index);
     if (index == 0) {
       return vm_.mac;
     }
     if (index == kUnlistedAddressIndex && frame.size() >= kUnlistedAddressOffset + 6) {
       return wire::load_mac(&frame[kUnlistedAddressOffset]);
     }
+    const auto snapshot = directory_.get_snapshot();
     const SteeringSlot* slot = snapshot->find_slot(vm_);
     if (index >= kFirstDynamicAddressIndex && slot != nullptr && snapshot->unlisted_addresses) {
       const auto slot_index = static_cast<uint32_t>(slot - snapshot->slots.get());
       return snapshot->unlisted_addresses->find_entry({index, vm_.vni, slot_index}).value_or(0) &
              kMacMask;
     }
-    const auto entry = snapshot->further_macs.find({slot, index});
-    return entry != snapshot->further_macs.end() ? entry->second : 0;
+    return snapshot->find_further_mac(slot, index);
   }
 
   uint32_t get_exceeded_mtu(datapath::Annotation annotation) override {
@@ -214,18 +238,6 @@ class GuestDirectory::Port final : public datapath::BridgePort {
   }
 
  private:
-  /// The classifier uses a new slot or address `index` before load_slots() has published it.
-  std::shared_ptr<const Snapshot> get_snapshot_with_address(uint32_t index) {
-    auto snapshot = directory_.get_snapshot();
-    if (const SteeringSlot* slot = snapshot->find_slot(vm_);
-        slot != nullptr && (index == 0 || index >= kFirstDynamicAddressIndex ||
-                            snapshot->further_macs.contains({slot, index}))) {
-      return snapshot;
-    }
-    const std::scoped_lock lock(directory_.update_mutex_);
-    return directory_.get_snapshot();
-  }
-
   /// True from the guest's arrival until its first round ends, even if it has no neighbor yet.
   static bool diverts_later_guests(SteeringSlot& slot) {
     const GuestLocation location = load_shared(slot.location);
@@ -292,6 +304,18 @@ void GuestDirectory::load_slots(const Steering* steering, const AddressMap& addr
   }
   const std::scoped_lock lock(mutex_);
   snapshot_ = std::move(snapshot);
+}
+
+void GuestDirectory::announce_slot(datapath::VmKey vm, uint32_t slot_index) {
+  const auto snapshot = get_snapshot();
+  const std::scoped_lock lock(snapshot->announcement_mutex);
+  snapshot->announced_slots[vm] = &snapshot->slots.get()[slot_index];
+}
+
+void GuestDirectory::announce_address(const AddressKey& key, uint32_t index) {
+  const auto snapshot = get_snapshot();
+  const std::scoped_lock lock(snapshot->announcement_mutex);
+  snapshot->announced_macs[{&snapshot->slots.get()[key.slot], index}] = key.mac;
 }
 
 GuestDrops GuestDirectory::get_drops(datapath::VmKey vm) {

@@ -19,11 +19,10 @@ class GuestDirectory {
   /// has to follow an arrival or a departure.
   void load_slots(const Steering* steering, const AddressMap& addresses,
                   std::function<void()> on_location_changed);
-  /// Hold the result from before a change of the classifier's slots or addresses until
-  /// load_slots() has returned. A worker that reads a frame of a new slot or address waits for it.
-  [[nodiscard]] std::unique_lock<std::mutex> begin_update() {
-    return std::unique_lock(update_mutex_);
-  }
+  /// Call these before the classifier can use the slot for `vm`, or `index` for the further address
+  /// `key`. They last until the next load_slots(), so a worker never has to wait for that call.
+  void announce_slot(datapath::VmKey vm, uint32_t slot_index);
+  void announce_address(const AddressKey& key, uint32_t index);
   /// The frames from and for `vm` that the classifier has dropped.
   GuestDrops get_drops(datapath::VmKey vm);
   bool is_loaded() const { return snapshot_ != nullptr; }
@@ -34,7 +33,6 @@ class GuestDirectory {
 
   std::shared_ptr<const Snapshot> get_snapshot();
 
-  std::mutex update_mutex_;
   std::mutex mutex_;
   std::shared_ptr<const Snapshot> snapshot_;
 };

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "bridge/device_identity.h"
+#include "bridge/guest_directory.h"
 #include "bridge/port_marks.h"
 #include "bridge/port_vlans.h"
 #include "bridge/residency.h"
@@ -597,6 +598,9 @@ void PortBinder::set_identity(SteeringSlot& slot, const PortEvidence& port,
   }
   set_location(slot, exclusive_macs, vm);
   has_slot_changes_ |= slot.mac != mac;
+  if (guest_directory_ != nullptr && slot.mac != mac) {
+    guest_directory_->announce_slot({vni, mac}, &slot - steering_.get_slots().data());
+  }
   store_shared(slot.mac, mac);
   if (port.source_macs.contains(mac)) {
     store_shared(slot.is_confirmed, 1);
@@ -728,6 +732,9 @@ void PortBinder::write_addresses(uint32_t vni, const AdoptedNetwork& network,
     }
     if (found != addresses_.end()) {
       remove_further_entry(netlink_, steering_, key, found->second);
+    }
+    if (guest_directory_ != nullptr && key.slot != 0) {
+      guest_directory_->announce_address(key, value);
     }
     steering_.get_addresses().set_entry(key, value);
     addresses_[key] = value;

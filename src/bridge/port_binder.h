@@ -22,6 +22,8 @@
 
 namespace overlay::bridge {
 
+class GuestDirectory;
+
 struct AdoptedVm {
   std::string interface;
   /// The current name of the TAP device that overlayd has open for the VM. Empty selects
@@ -67,6 +69,10 @@ class PortBinder {
         steering_(steering),
         on_arrival_(std::move(on_arrival)),
         has_held_frames_(std::move(has_held_frames)) {}
+
+  /// `directory` gets each new identity and further address before the classifier does. It must
+  /// have loaded this classifier's slots.
+  void set_guest_directory(GuestDirectory& directory) { guest_directory_ = &directory; }
 
   /// Returns nothing for a network without an adopted VM on this host.
   using NetworkReader = std::function<std::optional<AdoptedNetwork>(uint32_t vni)>;
@@ -191,6 +197,7 @@ class PortBinder {
   Steering& steering_;
   std::function<void(int)> on_arrival_;
   std::function<bool(int)> has_held_frames_;
+  GuestDirectory* guest_directory_ = nullptr;
   io::BridgePortFilter filter_;
   OtherBridges other_bridges_{steering_};
   DeviceGroups groups_;

@@ -575,20 +575,17 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
       }
     };
     if (!std::exchange(classifier.has_all_networks, true)) {
+      load_guest_directory();
+      binder.set_guest_directory(host_.data_plane->get_ports().get_guests());
       binder.invalidate_all_groups();
       for (const auto& [key, entry] : host_.data_plane->get_ports().get_entries()) {
         binder.invalidate_network(key.vni);
       }
     }
-    std::unique_lock update_lock = host_.data_plane->get_ports().get_guests().begin_update();
     bound = binder.bind_changed_ports(
         links, [&](uint32_t vni) { return read_network(classifier, vni); }, fdb_entries);
-    const bool has_slot_changes = binder.take_slot_changes();
-    if (has_slot_changes) {
+    if (binder.take_slot_changes()) {
       publish_slots();
-    }
-    update_lock.unlock();
-    if (has_slot_changes) {
       classifier.shared_addresses.set_addresses(binder.get_addresses(),
                                                 host_.data_plane->get_address_owners());
     }
@@ -656,6 +653,10 @@ void AdoptedPorts::share_fast_path_maps() {
 
 void AdoptedPorts::publish_slots() {
   share_fast_path_maps();
+  load_guest_directory();
+}
+
+void AdoptedPorts::load_guest_directory() {
   if (host_.data_plane) {
     host_.data_plane->get_ports().get_guests().load_slots(
         classifier_ ? &classifier_->steering : nullptr,

@@ -129,6 +129,7 @@ class AdoptedPorts {
   std::optional<bridge::AdoptedNetwork> read_network(Classifier& classifier, uint32_t vni) const;
   void share_fast_path_maps();
   void publish_slots();
+  void load_guest_directory();
   void set_problems(std::vector<std::string> problems);
   void handle_timer();
   void verify_kernel_state();
