@@ -240,8 +240,11 @@ void Backend::reconfigure_queues(const std::function<void()>& change) {
 }
 
 void Backend::create_queues() {
-  if (!session_) {
+  if (!session_ || session_->is_awaiting_log()) {
     return;
+  }
+  if (session_->is_awaiting_features()) {
+    return await_features();
   }
   // The first pair decides for the device. The others are disabled only to lower the pair count.
   if (session_->is_queue_running(kReceiveQueue)) {
@@ -252,6 +255,23 @@ void Backend::create_queues() {
     create_transmit_queues();
   } else if (session_->is_queue_started(kTransmitQueue)) {
     schedule_discard();
+  }
+}
+
+void Backend::await_features() {
+  is_awaiting_features_ = true;
+  for (uint32_t index = 0; index < session_->get_queue_count(); ++index) {
+    watch_kicks(index, callbacks_.on_readable);
+  }
+}
+
+// The new watch of the receive queue reports its earlier kick, which releases the waiting frames.
+void Backend::check_awaited_features() {
+  if (!session_->is_awaiting_features()) {
+    reconfigure_queues([this] {
+      ++generation_;
+      signal_obsolescence();
+    });
   }
 }
 
@@ -323,6 +343,7 @@ void Backend::schedule_discard() {
 
 void Backend::destroy_queues() {
   is_discarding_ = false;
+  is_awaiting_features_ = false;
   discard_watch_ = {};
   kick_watches_.clear();
   poll_watch_ = {};

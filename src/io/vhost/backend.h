@@ -47,6 +47,9 @@ class Backend final : public Link {
   void append_counters(std::vector<DeviceCounter>& counters) const override;
 
   size_t receive(std::span<wire::Bytes> frames) override {
+    if (is_awaiting_features_) [[unlikely]] {
+      check_awaited_features();
+    }
     const size_t count = transmit_queues_.read_frames(frames);
     if (is_discarding_ && count > 0) [[unlikely]] {
       discarded_frame_count_ += count;
@@ -100,6 +103,9 @@ class Backend final : public Link {
   /// Runs `change` without the queues and rebuilds them. If either throws, the session ends.
   void reconfigure_queues(const std::function<void()>& change);
   void create_queues();
+  /// Leaves the queues to check_awaited_features(), which receive() calls after each kick.
+  void await_features();
+  void check_awaited_features();
   void create_receive_queues();
   void create_transmit_queues();
   void watch_kicks(uint32_t queue_index, const std::function<void()>& callback);
@@ -119,6 +125,7 @@ class Backend final : public Link {
   std::optional<Session> session_;
   /// The session comes from resume_session(), and has not been admitted.
   bool is_resuming_ = false;
+  bool is_awaiting_features_ = false;
   /// Valid while a checkpoint is current.
   mutable common::FileDescriptor obsolescence_event_;
   std::atomic<uint64_t> generation_ = 0;

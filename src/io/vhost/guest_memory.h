@@ -28,6 +28,8 @@ class GuestMemory {
   void add_region(const RegionDescription& description, common::FileDescriptor file);
   void clear_regions() { regions_.clear(); }
   void set_log(const LogDescription& description, common::FileDescriptor file);
+  void clear_log() { log_.reset(); }
+  bool has_log() const { return log_ != nullptr; }
 
   /// The descriptor of the first region, or -1.
   int get_first_file() const { return regions_.empty() ? -1 : regions_[0].file->get_file().get(); }

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <filesystem>
 
@@ -149,13 +150,30 @@ uint32_t Session::count_enabled_pairs() const {
   return count;
 }
 
+bool Session::is_awaiting_log() const {
+  return (features_ & kFeatureLogAll) != 0 && (protocol_features_ & kProtocolFeatureLogFile) != 0 &&
+         !memory_.has_log();
+}
+
 bool Session::is_queue_running(uint32_t queue_index) const {
   const QueueConfig& queue = queues_[queue_index];
-  return queue.kick && (queue.enabled || (features_ & kFeatureProtocolFeatures) == 0);
+  return queue.kick && (queue.enabled || (features_ & kFeatureProtocolFeatures) == 0) &&
+         !is_awaiting_log();
+}
+
+bool Session::has_lost_features() const {
+  return (features_ & ~kFeatureLogAll) == kFeatureProtocolFeatures;
+}
+
+bool Session::is_awaiting_features() const {
+  return has_lost_features() && std::ranges::none_of(queues_, [&](const QueueConfig& queue) {
+           // Nothing announces the first buffer of a polled queue.
+           return queue.kick && (queue.is_polled || Virtqueue::has_had_buffer(memory_, queue));
+         });
 }
 
 void Session::restore_lost_features() {
-  if ((features_ & ~kFeatureLogAll) == kFeatureProtocolFeatures) {
+  if (has_lost_features()) {
     features_ |= Virtqueue::infer_features(memory_, queues_[kReceiveQueue]);
     // A driver without them leaves the header's fields zero. The receive offloads are optional.
     features_ |= get_offered_features() & kTransmitOffloadFeatures;
@@ -264,6 +282,7 @@ std::optional<uint64_t> Session::apply_request(Request request) {
       break;
     case Request::kResetOwner:
       queues_ = std::vector<QueueConfig>(kQueuesPerPair);
+      memory_.clear_log();
       break;
     case Request::kSetMemoryTable:
       set_memory_table();
@@ -287,6 +306,10 @@ std::optional<uint64_t> Session::apply_request(Request request) {
       const uint32_t queue_index = get_payload<RingState>().queue_index;
       QueueConfig& queue = get_queue(queue_index);
       queue.kick.reset();
+      // QEMU frees its log with the last ring, and no longer reads what is written to it.
+      if (std::ranges::none_of(queues_, &common::FileDescriptor::is_valid, &QueueConfig::kick)) {
+        memory_.clear_log();
+      }
       return std::bit_cast<uint64_t>(RingState{queue_index, queue.base_index});
     }
     case Request::kSetRingKick:

@@ -32,6 +32,8 @@ class Session {
   /// backend is connected, and later sets none. This replaces them with what the receive queue
   /// shows. That queue must be started.
   void restore_lost_features();
+  /// True while the features are lost, and the driver has not yet offered a buffer that shows them.
+  bool is_awaiting_features() const;
 
   int get_connection() const { return connection_.get(); }
   uint64_t get_features() const { return features_; }
@@ -42,7 +44,10 @@ class Session {
   /// Throws if the device cannot have that queue. A new queue invalidates references to the others.
   QueueConfig& get_queue(uint64_t queue_index);
   bool is_queue_started(uint32_t queue_index) const { return queues_[queue_index].kick.is_valid(); }
-  /// True if the queue is started and enabled.
+  /// True while a migration needs a dirty log that the front end has not sent yet. QEMU sends it
+  /// only after it has started the first pair's rings, and no ring may be touched until then.
+  bool is_awaiting_log() const;
+  /// True if the queue is started and enabled, and the session awaits no log.
   bool is_queue_running(uint32_t queue_index) const;
   /// The number of pairs, from the first on, whose receive queue is enabled. At least 1.
   uint32_t count_enabled_pairs() const;
@@ -54,6 +59,7 @@ class Session {
   }
 
  private:
+  bool has_lost_features() const;
   uint64_t get_offered_features() const;
   uint64_t get_offered_protocol_features() const;
   uint32_t get_max_pair_count() const { return offers_offloads_ ? kMaxQueuePairCount : 1; }

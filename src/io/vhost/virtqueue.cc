@@ -100,6 +100,14 @@ void Virtqueue::prefault_rings(const GuestMemory& memory, const QueueConfig& con
   }
 }
 
+bool Virtqueue::has_had_buffer(const GuestMemory& memory, const QueueConfig& config) {
+  const Rings rings = locate_rings(memory, config);
+  // The index alone is also 0 after a wrap.
+  return load_once(reinterpret_cast<const RingHeader*>(rings.available.data())->index) != 0 ||
+         load_once(reinterpret_cast<const UsedElement*>(rings.used.data() + sizeof(RingHeader))
+                       ->written_size) != 0;
+}
+
 uint64_t Virtqueue::infer_features(const GuestMemory& memory, const QueueConfig& receive_config) {
   constexpr uint64_t kLegacyRingAlignment = 4096;
   constexpr uint32_t kUntaggedFrameSize = 1514;

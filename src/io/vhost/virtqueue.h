@@ -73,6 +73,9 @@ class Virtqueue {
   /// Creates the page table entries of the rings without accessing them.
   static void prefault_rings(const GuestMemory& memory, const QueueConfig& config);
 
+  /// False until the driver has made the queue's first buffer available.
+  static bool has_had_buffer(const GuestMemory& memory, const QueueConfig& config);
+
   /// The features that decide the frame format, as far as the driver's receive queue shows them.
   /// 0 if it is consistent with a legacy driver that has negotiated none.
   static uint64_t infer_features(const GuestMemory& memory, const QueueConfig& receive_config);
