@@ -1,6 +1,6 @@
 # Over a veth uplink, the payload of a guest's UDP aggregate is read as tunnel packets
 
-Status: fixed for veth and netkit links without NAPI, which is their default. Open for other virtual links. Severity 1. Commit 292ff587 has it too.
+Status: fixed, except for a socket that is older than its link's GRO. Severity 1. Commit 292ff587 has it too.
 
 **Trigger:** a managed host that is not adopted has the UDP uplink on a link that passes aggregates on, such as a veth pair. A guest of a kernel VXLAN host sends with `UDP_SEGMENT`,
 and puts a tunnel header into its payload at the offset of the segment size. The fast path passes on the same aggregates.
@@ -17,15 +17,9 @@ and puts a tunnel header into its payload at the offset of the segment size. The
 | Turn `UDP_GRO` off on every veth uplink | Linux then splits the runs between two `overlayd` too, which are safe. By its costs, the backlog of `share-drops-sole-network-segments` would no longer fit. A handover cannot turn it off either, because queued runs would lose their segment size |
 | A second socket without `UDP_GRO`, for the packets that no `overlayd` has sent | Not built. It would cover every link, but a fast-path lane then reaches two sockets, and must keep its order across them |
 
-**Fix:** on a link of veth or netkit devices without a NIC, a message from a kernel's source port of an unmanaged peer is always one packet, and the host withholds `kOffloadedPackets`.
-Runs between two `overlayd` keep `UDP_GRO`. The cost is that adopted peers send to such a host on their slow path.
+**Fix:** the link and the source port decide, and no longer the tables, which lagged after a hand-back. A virtual link with GRO gets a VXLAN socket without `UDP_GRO`, which needs no `CAP_BPF`.
+See [the framing of a merged message](../message-framing.md).
 
-**What remains:**
+**What remains:** a socket that a handover has inherited from an earlier release on such a link, or whose link gets GRO later. A restart of `overlayd` ends that.
 
-- A virtual link with NAPI, where GRO makes real runs: veth with GRO on, a bridge with a NIC and the peer's veth device, or a virtio NIC that receives tunnel aggregates.
-- The time in which the receiver's tables still call a peer managed after its hand-back.
-- Without `CAP_BPF`, no filter reports NAPI, so a veth device with GRO on loses the runs that it merges from a kernel's packets.
-
-**Workaround:** `segmentation_offload = false` on the receiver.
-
-**Tests:** `test_payload_of_a_udp_aggregate_is_not_read_as_a_tunnel_packet`, and the expected failure `test_forged_tunnel_header_over_a_veth_pair_with_gro`, in tests/fast_path/test_virtual_links.py.
+**Tests:** `test_payload_of_a_udp_aggregate_is_not_read_as_a_tunnel_packet`, `test_forged_tunnel_header_over_a_veth_pair_with_gro` and the expected failure `test_forged_tunnel_header_after_gro_is_turned_on`, in tests/fast_path/test_virtual_links.py.

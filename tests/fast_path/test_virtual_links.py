@@ -75,10 +75,11 @@ def test_tap_port_gets_valid_checksums_over_a_veth_pair(fleet, is_sender_adopted
         assert sender_host.get_status()["counters"].get("kernel_sent", 0) == 0
 
 
-def check_forged_tunnel_header(fleet, tap_host, sender_host):
+def check_forged_tunnel_header(fleet, tap_host, sender_host, on_started=lambda: None):
     neighbor, other_tenant = LinuxGuest(sender_host), LinuxGuest(sender_host, vni=200)
     serialize_links(neighbor, other_tenant)
     receiver = create_tap_guest(fleet, tap_host)
+    on_started()
     neighbor.wait_for_ping(receiver.ipv4)
     other_tenant.run_shell("ip neighbor replace 10.200.0.99 lladdr 52:54:00:00:00:64 dev eth0")
     addresses = bytes.fromhex((receiver.mac + neighbor.mac).replace(":", ""))
@@ -101,11 +102,20 @@ def test_payload_of_a_udp_aggregate_is_not_read_as_a_tunnel_packet(fleet):
     check_forged_tunnel_header(fleet, *fleet.create_hosts(2))
 
 
-@pytest.mark.xfail(reason="GRO can make a run of a kernel's packets, which an aggregate resembles",
-                   strict=True, raises=AssertionError)
+def enable_gro(fleet, host):
+    # A veth device uses NAPI only for a peer without TCP segmentation offload.
+    host.run_shell("ethtool -K eth0 gro on")
+    fleet.underlay.run_shell(f"ethtool -K {host.name}-eth0 tso off")
+
+
 def test_forged_tunnel_header_over_a_veth_pair_with_gro(fleet):
     tap_host, sender_host = fleet.create_hosts(2)
-    # A veth device uses NAPI only for a peer without TCP segmentation offload.
-    tap_host.run_shell("ethtool -K eth0 gro on")
-    fleet.underlay.run_shell(f"ethtool -K {tap_host.name}-eth0 tso off")
+    enable_gro(fleet, tap_host)
     check_forged_tunnel_header(fleet, tap_host, sender_host)
+
+
+@pytest.mark.xfail(reason="the socket keeps UDP_GRO, so an aggregate resembles a run",
+                   strict=True, raises=AssertionError)
+def test_forged_tunnel_header_after_gro_is_turned_on(fleet):
+    tap_host, sender_host = fleet.create_hosts(2)
+    check_forged_tunnel_header(fleet, tap_host, sender_host, lambda: enable_gro(fleet, tap_host))

@@ -1,11 +1,14 @@
 #include "io/udp/unfinished_packets.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "tests/io/tcp_packet.h"
 
 namespace overlay::testing {
 namespace {
+
+using io::udp::Framing;
 
 class UnfinishedPacketsTest : public ::testing::TestWithParam<wire::Format> {
  protected:
@@ -24,10 +27,10 @@ class UnfinishedPacketsTest : public ::testing::TestWithParam<wire::Format> {
 
   /// The datagrams of the finished run. A `segment_size` of 0 stands for a single datagram.
   static std::vector<Buffer> finish_run(Buffer bytes, size_t segment_size = 0,
-                                        bool may_be_run = true) {
+                                        Framing framing = Framing::kRun) {
     std::vector<Buffer> storage;
     auto [rest, size] = io::udp::finish_packets(
-        {bytes, segment_size != 0 ? segment_size : bytes.size()}, GetParam(), may_be_run, storage);
+        {bytes, segment_size != 0 ? segment_size : bytes.size()}, GetParam(), framing, storage);
     std::vector<Buffer> datagrams;
     for (; !rest.empty(); rest = rest.subspan(datagrams.back().size())) {
       datagrams.push_back(to_buffer(rest.first(std::min(size, rest.size()))));
@@ -86,7 +89,9 @@ TEST_P(UnfinishedPacketsTest, UdpAggregateIsSplitAtTheReportedSize) {
                       .checksum_start = kUdpOffset},
                      frame);
   ASSERT_EQ(segments.size(), 3);
-  EXPECT_EQ(finish_run(encapsulate_frame(frame), 1000), encapsulate_frames(segments));
+  for (const Framing framing : {Framing::kOnePacket, Framing::kUnknown}) {
+    EXPECT_EQ(finish_run(encapsulate_frame(frame), 1000, framing), encapsulate_frames(segments));
+  }
 }
 
 TEST_P(UnfinishedPacketsTest, FrameWhoseLengthsCoverARunDoesNotTakeTheNextDatagram) {
@@ -95,14 +100,21 @@ TEST_P(UnfinishedPacketsTest, FrameWhoseLengthsCoverARunDoesNotTakeTheNextDatagr
   run.resize(run.size() - second.size());
   const Buffer first = run;
   run.insert(run.end(), second.begin(), second.end());
-  EXPECT_EQ(finish_run(run, first.size()), (std::vector{first, second}));
+  EXPECT_EQ(finish_run(run, first.size(), Framing::kUnknown), (std::vector{first, second}));
+  // Release 0.4.0 numbers its frames in this byte.
+  for (const Framing framing : {Framing::kWirePackets, Framing::kRun}) {
+    ++run[first.size() + 7];
+    EXPECT_THAT(finish_run(run, first.size(), framing),
+                ::testing::ElementsAre(first, ::testing::SizeIs(second.size())));
+  }
 }
 
 TEST_P(UnfinishedPacketsTest, PayloadOfAKernelHostIsNeverSplitIntoDatagrams) {
   const Buffer datagram = encapsulate_frame(PacketBuilder(500).add_ethernet().build());
   Buffer bytes = datagram;
   bytes.insert(bytes.end(), datagram.begin(), datagram.end());
-  EXPECT_EQ(finish_run(bytes, datagram.size(), /*may_be_run=*/false), std::vector<Buffer>{bytes});
+  EXPECT_EQ(finish_run(bytes, datagram.size(), Framing::kOnePacket),
+            std::vector<Buffer>{{bytes[0]}});
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, UnfinishedPacketsTest, ::testing::ValuesIn(wire::kFormats));

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "common/system_error.h"
-#include "io/udp/unfinished_packets.h"
 #include "wire/headers.h"
 
 namespace overlay::io::udp {
@@ -137,11 +136,15 @@ void Receiver::read_socket(size_t max_count) {
   }
 }
 
-// Kernel VXLAN sends no run, and without NAPI, GRO makes none of its packets.
-bool Receiver::may_be_run(const datapath::InboundPacket& packet) const {
-  return wire::is_lane_port(packet.source_port) || !is_kernel_host_ ||
-         (share_filter_ && share_filter_->get_account().has_napi_packets()) ||
-         !is_kernel_host_(packet.source);
+Framing Receiver::get_framing(uint16_t source_port) const {
+  if (wire::is_lane_port(source_port)) {
+    return lane_framing_;
+  }
+  // GRO needs NAPI, so the link may have got GRO since the start.
+  return kernel_framing_ == Framing::kOnePacket && share_filter_ &&
+                 share_filter_->get_account().has_napi_packets()
+             ? Framing::kUnknown
+             : kernel_framing_;
 }
 
 void Receiver::finish_messages() {
@@ -151,7 +154,7 @@ void Receiver::finish_messages() {
     const size_t size = packet.payload.size();
     const DatagramRun run =
         finish_packets({{buffers_.get() + index * kBufferSize, size}, segment_size}, format_,
-                       segment_size < size && may_be_run(packet), split_aggregates_);
+                       get_framing(packet.source_port), split_aggregates_);
     packet.payload = run.bytes;
     segment_size = run.segment_size;
   }

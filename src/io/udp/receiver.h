@@ -13,6 +13,7 @@
 #include "io/state.pb.h"
 #include "io/udp/arrival_order.h"
 #include "io/udp/share_filter.h"
+#include "io/udp/unfinished_packets.h"
 
 namespace overlay::io::udp {
 
@@ -27,9 +28,10 @@ class Receiver {
   /// Call before the first packet is received or imported.
   void join_arrival_order(std::shared_ptr<ArrivalOrder> order, uint32_t worker_index);
 
-  /// For a socket on a virtual link. See datapath::Uplink.
-  void set_kernel_host_predicate(const datapath::Uplink::HostPredicate& predicate) {
-    is_kernel_host_ = predicate;
+  /// The framing of the messages from lane ports and from other ports. Both start as kRun.
+  void set_framing(Framing lane_framing, Framing kernel_framing) {
+    lane_framing_ = lane_framing;
+    kernel_framing_ = kernel_framing;
   }
 
   /// Call it once the socket's SO_REUSEPORT group is complete.
@@ -81,8 +83,7 @@ class Receiver {
   };
 
   void read_socket(size_t max_count);
-  /// False if a segment size that the socket reports for `packet` is that of an inner aggregate.
-  bool may_be_run(const datapath::InboundPacket& packet) const;
+  Framing get_framing(uint16_t source_port) const;
   /// Applies finish_packets() to the messages that read_socket() has just read.
   void finish_messages();
   /// Credits `messages_`, and returns their cost.
@@ -96,8 +97,8 @@ class Receiver {
   common::FileDescriptor socket_;
   wire::Format format_;
   std::optional<ShareFilter> share_filter_;
-  /// Empty unless the link is virtual.
-  datapath::Uplink::HostPredicate is_kernel_host_;
+  Framing lane_framing_ = Framing::kRun;
+  Framing kernel_framing_ = Framing::kRun;
   Mapping buffers_ = map_private_memory(kMessageCount * kBufferSize);
   std::array<Slot, kMessageCount> slots_;
   std::array<mmsghdr, kMessageCount> headers_;

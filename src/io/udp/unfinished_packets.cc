@@ -31,9 +31,7 @@ wire::MutableBytes find_inner_frame(wire::MutableBytes datagram, wire::Format fo
                                                                     : wire::MutableBytes();
 }
 
-/// The socket reports the segment size of an inner UDP aggregate as that of a run. The first inner
-/// header cannot tell the two apart, because a guest chooses its lengths, and the later datagrams
-/// of a run may be another tenant's.
+/// False only for an aggregate, because a kernel's tunnel headers agree in these bits.
 bool has_second_tunnel_header(const DatagramRun& run, wire::Format format) {
   const uint64_t constant_bits = has_options(format) ? 0xC000FFFF'000000FF : 0x7F000000'000000FF;
   return run.bytes.size() >= run.segment_size + kMinTunnelHeaderSize &&
@@ -86,19 +84,24 @@ DatagramRun split_aggregate(wire::Bytes tunnel_header, const Segmenter& segmente
 
 }  // namespace
 
-DatagramRun finish_packets(DatagramRun run, wire::Format format, bool may_be_run,
+DatagramRun finish_packets(DatagramRun run, wire::Format format, Framing framing,
                            std::vector<std::vector<uint8_t>>& storage) {
+  const bool is_segmented = run.segment_size < run.bytes.size();
+  const bool is_udp_aggregate =
+      is_segmented && (framing == Framing::kOnePacket ||
+                       (framing == Framing::kUnknown && !has_second_tunnel_header(run, format)));
   if (const wire::Bytes frame = find_inner_frame(run.bytes, format);
-      !frame.empty() &&
-      (run.segment_size < run.bytes.size() ? !may_be_run || !has_second_tunnel_header(run, format)
-                                           : frame.size() > kMaxWholePacketSize)) {
+      !frame.empty() && (is_udp_aggregate || (!is_segmented && framing != Framing::kWirePackets &&
+                                              frame.size() > kMaxWholePacketSize))) {
     if (const std::optional<Segmenter> segmenter = parse_aggregate(run, frame);
         segmenter && segmenter->get_segment_count() <= kMaxSegmentCount) {
       return split_aggregate(run.bytes.first(run.bytes.size() - frame.size()), *segmenter,
                              storage.emplace_back());
     }
   }
-  run.segment_size = may_be_run ? run.segment_size : run.bytes.size();
+  if (is_udp_aggregate) {
+    return {run.bytes.first(1), 1};
+  }
   for (wire::MutableBytes rest = run.bytes; !rest.empty();) {
     const wire::MutableBytes datagram = rest.first(std::min(run.segment_size, rest.size()));
     if (const wire::MutableBytes frame = find_inner_frame(datagram, format); !frame.empty()) {

@@ -16,10 +16,23 @@ struct DatagramRun {
   size_t segment_size;
 };
 
+/// What the link and the sender's kind tell about a message. A guest chooses the lengths in its
+/// frames, so those tell nothing.
+enum class Framing : uint8_t {
+  /// The reported segment size is that of tunnel packets, and no inner packet is an aggregate.
+  kWirePackets,
+  /// The same, but a single packet can carry a TCP aggregate.
+  kRun,
+  /// It is one tunnel packet, and the reported segment size is that of an inner UDP aggregate.
+  kOnePacket,
+  /// kRun or kOnePacket. Only a socket that got UDP_GRO before its virtual link got GRO has this.
+  kUnknown,
+};
+
 /// Completes the inner checksums of `run`, which is in `format`, in place. The segments of an inner
-/// aggregate become datagrams in a new element of `storage`. Returns the finished run. Unless it
-/// `may_be_run`, `run` is one tunnel packet, whatever its payload looks like.
-DatagramRun finish_packets(DatagramRun run, wire::Format format, bool may_be_run,
+/// aggregate become datagrams in a new element of `storage`. Returns the finished run. An aggregate
+/// that cannot be split becomes a datagram without a frame, which the engine counts as malformed.
+DatagramRun finish_packets(DatagramRun run, wire::Format format, Framing framing,
                            std::vector<std::vector<uint8_t>>& storage);
 
 }  // namespace overlay::io::udp

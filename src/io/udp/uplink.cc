@@ -28,6 +28,14 @@ uint16_t get_bound_port(int socket) {
   return ntohs(address.sin_port);
 }
 
+/// Kernel VXLAN sends no run, so only GRO makes one of its packets.
+Framing get_kernel_framing(LinkType link_type) {
+  if (link_type == LinkType::kPhysical) {
+    return Framing::kRun;
+  }
+  return link_type == LinkType::kVirtual ? Framing::kOnePacket : Framing::kUnknown;
+}
+
 static_assert(wire::kFormatCount <= 2, "a backlog token has 32 bits for each format");
 
 class UdpUplink final : public Uplink {
@@ -75,14 +83,13 @@ class UdpUplink final : public Uplink {
   uint64_t get_overflow_count() const override;
   double get_receive_queue_usage() const override;
   bool accepts_offloaded_packets() const override { return !may_receive_aggregates_; }
-  void set_kernel_host_predicate(const HostPredicate& predicate) override;
 
  private:
   void open_lanes(wire::Ipv4Address address, uint32_t worker_index, ExportReader* reader);
   void read_errors(uint8_t lane);
 
   state::UplinkIdentity identity_;
-  /// A kernel's inner UDP aggregates can reach sockets with UDP_GRO, and no classifier splits them.
+  /// A kernel's inner aggregates can reach the sockets, and no classifier splits them.
   bool may_receive_aggregates_ = false;
   /// Only worker 0 has them.
   std::optional<KernelSettings> settings_;
@@ -115,6 +122,10 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
     check_identity(state.identity(), config);
   }
   const auto& device = std::get<UdpUplinkConfig>(config.device);
+  // The classifier of an adopted host splits aggregates before they reach a socket.
+  const LinkType link_type =
+      device.shares_vxlan_port() ? LinkType::kPhysical : find_link_type(config.address);
+  may_receive_aggregates_ = link_type != LinkType::kPhysical;
   for (const wire::Format format : wire::kFormats) {
     if (!wire::has_format(config.formats, format)) {
       continue;
@@ -132,10 +143,15 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
           fmt::format("a handover cannot change vxlan_receive_port from {} to {}; restart instead",
                       get_bound_port(socket.get()), port));
     }
+    const Framing kernel_framing =
+        wire::is_kernel_format(format) ? get_kernel_framing(link_type) : Framing::kRun;
     // A process of another generation had another format in this slot.
     if (!socket || get_bound_port(socket.get()) != port) {
-      socket = open_receive_socket(config.address, port, worker_index, config.worker_count,
-                                   device.segmentation_offload);
+      // Without UDP_GRO, Linux splits runs and aggregates itself. An inherited socket keeps the
+      // option, because its queued runs would lose their segment size.
+      socket =
+          open_receive_socket(config.address, port, worker_index, config.worker_count,
+                              device.segmentation_offload && kernel_framing != Framing::kUnknown);
     }
     if (device.shares_vxlan_port()) {
       // A classifier marks its punts there.
@@ -143,9 +159,11 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
     }
     receivers_[format] =
         std::make_unique<Receiver>(std::move(socket), format, ShareFilter::load_filter());
+    // A classifier sends no aggregate to a host that withholds kOffloadedPackets, and a NIC splits
+    // those for other hosts.
+    receivers_[format]->set_framing(
+        device.shares_vxlan_port() ? Framing::kRun : Framing::kWirePackets, kernel_framing);
   }
-  may_receive_aggregates_ = device.segmentation_offload && !device.shares_vxlan_port() &&
-                            is_on_virtual_link(config.address);
   open_lanes(config.address, worker_index, reader);
   if (worker_index == 0) {
     settings_.emplace(config.address);
@@ -162,14 +180,6 @@ void UdpUplink::join_arrival_order(const UplinkConfig& config,
   for (const auto& receiver : receivers_) {
     if (receiver && get_bound_port(receiver->get_socket().get()) == device.vxlan_receive_port) {
       receiver->join_arrival_order(order, worker_index);
-    }
-  }
-}
-
-void UdpUplink::set_kernel_host_predicate(const HostPredicate& predicate) {
-  for (const auto& receiver : receivers_) {
-    if (receiver && may_receive_aggregates_) {
-      receiver->set_kernel_host_predicate(predicate);
     }
   }
 }

@@ -1,16 +1,55 @@
 #include "io/udp/virtual_link.h"
 
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
+
+#include <system_error>
 #include <vector>
 
+#include "io/interface_request.h"
 #include "io/link_table.h"
 #include "io/sending_interfaces.h"
 
 namespace overlay::io::udp {
+namespace {
 
-bool is_on_virtual_link(wire::Ipv4Address address) {
+/// Returns `command` unchanged if the device is gone or does not support it.
+template <typename Command>
+Command run_ethtool_command(const std::string& interface, Command command) {
+  ifreq request = make_interface_request(interface);
+  request.ifr_data = reinterpret_cast<char*>(&command);
+  try {
+    run_interface_request(SIOCETHTOOL, request);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::operation_not_supported &&
+        error.code() != std::errc::no_such_device) {
+      throw;
+    }
+  }
+  return command;
+}
+
+bool is_virtual_device(const LinkTable::Link& link) {
+  return link.kind == "veth" || link.kind == "netkit" ||
+         (link.kind.empty() &&
+          std::string_view(
+              run_ethtool_command(link.name, ethtool_drvinfo{.cmd = ETHTOOL_GDRVINFO}).driver) ==
+              "virtio_net");
+}
+
+/// Bridges, VLANs and netkit devices also show the feature, but have no NAPI of their own.
+bool may_merge_packets(const LinkTable::Link& link) {
+  return link.kind.empty() ||
+         (link.kind == "veth" &&
+          run_ethtool_command(link.name, ethtool_value{.cmd = ETHTOOL_GGRO}).data != 0);
+}
+
+}  // namespace
+
+LinkType find_link_type(wire::Ipv4Address address) {
   const std::set<std::string> names = find_sending_interfaces(address).names;
   if (names.empty()) {
-    return false;
+    return LinkType::kPhysical;
   }
   LinkTable table;
   table.refresh_links();
@@ -21,6 +60,7 @@ bool is_on_virtual_link(wire::Ipv4Address address) {
     }
   }
   bool has_virtual_device = false;
+  bool has_gro = false;
   for (std::set<int> visited_ifindexes; !pending_ifindexes.empty();) {
     const int ifindex = pending_ifindexes.back();
     pending_ifindexes.pop_back();
@@ -28,15 +68,16 @@ bool is_on_virtual_link(wire::Ipv4Address address) {
     if (link == nullptr || !visited_ifindexes.insert(ifindex).second) {
       continue;
     }
-    if (link->kind.empty()) {
-      return false;
-    }
-    has_virtual_device |= link->kind == "veth" || link->kind == "netkit";
+    has_virtual_device |= is_virtual_device(*link);
+    has_gro |= may_merge_packets(*link);
     const std::set<int> ports = table.get_ports(ifindex);
     pending_ifindexes.insert(pending_ifindexes.end(), ports.begin(), ports.end());
     pending_ifindexes.push_back(link->lower_ifindex);
   }
-  return has_virtual_device;
+  if (!has_virtual_device) {
+    return LinkType::kPhysical;
+  }
+  return has_gro ? LinkType::kVirtualWithGro : LinkType::kVirtual;
 }
 
 }  // namespace overlay::io::udp

@@ -4,8 +4,17 @@
 
 namespace overlay::io::udp {
 
-/// True if the interfaces of `address`, with the devices below them, include a veth or netkit
-/// device and no NIC. Such a link passes on the aggregates of a peer's kernel.
-bool is_on_virtual_link(wire::Ipv4Address address);
+enum class LinkType : uint8_t {
+  /// It delivers packets as a wire does, so only GRO merges any.
+  kPhysical,
+  /// It passes on the aggregates of a peer's kernel, and has no GRO.
+  kVirtual,
+  /// It passes on aggregates, and GRO also merges packets.
+  kVirtualWithGro,
+};
+
+/// Covers the interfaces of `address` and the devices below them. Those of veth, netkit and
+/// virtio-net are virtual.
+LinkType find_link_type(wire::Ipv4Address address);
 
 }  // namespace overlay::io::udp
