@@ -1,9 +1,11 @@
 # Restart passes denied frames
 
-Status: open. Severity 1. Found at fb0903a8 by an independent model tester of rules.
+Status: fixed. Severity 1. Found at fb0903a8 by an independent model tester of rules.
 
 **Trigger and effect:** `overlayd` starts again on an adopted host with the `stack` receive path, under denied traffic. 1 to 3 denied datagrams reach the guest, in 22 of 25 and 6 of 19 restarts, and in 13 of 25 with `--short-firewall`.
 
-**Likely cause:** `become_live` follows the classifier (`src/daemon/daemon.cc:399`) before it loads the tables (`:405`), so `remove_inherited_networks` (`src/daemon/policy/policy_store.cc:152`) withdraws all rules. An admitted packet without rules is delivered (`src/bridge/fast_path/policy_verdict.h:518`).
+**Cause:** A starting `overlayd` withdrew its predecessor's rules from the classifier before it had loaded its tables. The classifier took a missing entry for a network without rules.
 
-**Test:** `tests/regression/rules/restart-passes-denied-frames.py`.
+**Fix:** `PolicyStore` withdraws inherited rules only after it has published those of its first tables. Withdrawn rules leave a [tombstone](../rule-history.md), under which an admitted packet is denied.
+
+**Test:** `tests/regression/rules/restart-passes-denied-frames.py`, and `AnAdmittedPacketPassesWithoutRulesOnlyIfItsNetworkHasNone` in `tests/policy`.

@@ -117,7 +117,8 @@ api::TraceResponse run_trace(Replica& replica, const api::TraceRequest& request)
                        fmt::format("host '{}': {}", host_name, result.error()));
   }
   add_report(result.trace(), tag_count, has_loss_repair, response);
-  if (response.verdict() == "forwarded" && is_destination_managed) {
+  if ((response.verdict() == "forwarded" || response.verdict() == "local") &&
+      is_destination_managed) {
     const std::string fault =
         find_destination_fault(*replica.get_directory().get_presence(), response.destination_host(),
                                response.destination_vm());

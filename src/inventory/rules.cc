@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "inventory/validation.h"
+#include "policy/packet.h"
 #include "schema/rule.h"
 #include "schema/rule_text.h"
 
@@ -93,6 +94,23 @@ bool covers_rule(const Rule& broad, const Rule& narrow) {
          (broad.icmp_types().empty() ||
           (!narrow.icmp_types().empty() &&
            std::ranges::includes(broad.icmp_types(), narrow.icmp_types())));
+}
+
+bool names_ports(const Rule& rule) { return !rule.ports().empty() || !rule.icmp_types().empty(); }
+
+/// True if `rule` matches packets of its protocol that need no rule in a stateful network.
+bool matches_exempt_packets(const Rule& rule) {
+  if (rule.protocol() == IPPROTO_ICMPV6) {
+    return rule.icmp_types().empty() || std::ranges::any_of(rule.icmp_types(), [](uint32_t type) {
+             return policy::classify_icmp(true, IPPROTO_ICMPV6, type) ==
+                    policy::PacketKind::kExempt;
+           });
+  }
+  return rule.protocol() == IPPROTO_UDP &&
+         (rule.ports().empty() || std::ranges::any_of(rule.ports(), [](const PortRange& range) {
+            return (range.first() <= 68 && range.last() >= 67) ||
+                   (range.first() <= 547 && range.last() >= 546);
+          }));
 }
 
 std::string describe_with_id(const Rule& rule, const TagNames& names) {
@@ -207,12 +225,23 @@ std::vector<std::string> list_rule_pitfalls(const schema::Network& network, Rule
                                             const TagNames& names) {
   normalize_rule(rule);
   std::vector<std::string> pitfalls;
-  const auto first_match = std::ranges::find_if(
-      network.rules(), [&](const Rule& other) { return covers_rule(other, rule); });
+  const bool meets_exemption =
+      network.stateful() && !schema::is_allowing(rule) && matches_exempt_packets(rule);
+  const auto first_match = std::ranges::find_if(network.rules(), [&](const Rule& other) {
+    const bool is_skipped =
+        meets_exemption && names_ports(rule) && !schema::is_allowing(other) && !names_ports(other);
+    return !is_skipped && covers_rule(other, rule);
+  });
   if (first_match != network.rules().end() && !has_same_effect(*first_match, rule)) {
     pitfalls.push_back(fmt::format(
         "the rule never decides, because rule {} matches first; pass --position {} to precede it",
         describe_with_id(*first_match, names), first_match - network.rules().begin() + 1));
+  }
+  if (meets_exemption && !names_ports(rule)) {
+    pitfalls.push_back(
+        fmt::format("network '{}' is stateful, so {} still passes; a denial stops it only with {}",
+                    network.name(), rule.protocol() == IPPROTO_UDP ? "DHCP" : "neighbor discovery",
+                    rule.protocol() == IPPROTO_UDP ? "--ports" : "--icmp-types"));
   }
   if (schema::is_allowing(rule) && network.default_deny() && !network.stateful()) {
     pitfalls.push_back(fmt::format(

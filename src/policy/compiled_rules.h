@@ -88,7 +88,7 @@ enum class Reason : uint8_t {
   kReply,
   /// The packet is an ICMP error for such a connection.
   kRelated,
-  /// These two involve no rule. The packet is PacketKind::kExempt in a stateful network.
+  /// These two involve no rule. The packet is_exempt() in a stateful network.
   kExempt,
   /// The first fragment of its datagram was allowed.
   kFragment,
@@ -153,6 +153,17 @@ OVERLAY_POLICY_STEP const RuleSet& get_leaf_rules(const RulesView& rules, uint32
                                   (leaf - kLeafFlag) * sizeof(RuleSet));
 }
 
+/// That of kExemptClass is 0 if no denial can apply to an exempt packet.
+OVERLAY_POLICY_STEP ServiceNode get_class_node(const RulesView& rules, uint32_t service_class) {
+  return rules.get_value<ServiceNode>(sizeof(RulesHeader) + service_class * sizeof(ServiceNode));
+}
+
+/// For a class without ports.
+OVERLAY_POLICY_STEP const RuleSet& get_class_rules(const RulesView& rules, uint32_t service_class) {
+  return get_leaf_rules(rules, get_class_node(rules, service_class));
+}
+
+/// `service` has no flags.
 OVERLAY_POLICY_STEP const RuleSet& find_service_rules(const RulesView& rules, Service service) {
   return get_leaf_rules(rules, find_leaf(rules, service >> 16, service));
 }
@@ -179,11 +190,48 @@ OVERLAY_POLICY_STEP Verdict select_rule(const RulesHeader& header, const uint64_
            1) != 0};
 }
 
+/// find_service_rules() for a `service` that may have flags.
+OVERLAY_POLICY_STEP RuleSet collect_service_rules(const RulesView& rules, Service service) {
+  RuleSet service_rules = find_service_rules(rules, service % kExemptFlag);
+  OVERLAY_POLICY_UNROLL
+  for (uint32_t flag_index = 0; flag_index < kHeaderProtocolCount; ++flag_index) {
+    const uint64_t mask = ~get_zero_mask(service & kHeaderProtocolFlag << flag_index);
+    const RuleSet& header_rules = get_class_rules(rules, get_header_protocol(flag_index));
+    OVERLAY_POLICY_UNROLL
+    for (uint32_t index = 0; index < kRuleWordCount; ++index) {
+      service_rules[index] |= header_rules[index] & mask;
+    }
+  }
+  if ((service & kExemptFlag) != 0) {
+    const RuleSet& deciding_rules = get_class_node(rules, kExemptClass) != 0
+                                        ? get_class_rules(rules, kExemptClass)
+                                        : rules.get_header().allowing_rules;
+    OVERLAY_POLICY_UNROLL
+    for (uint32_t index = 0; index < kRuleWordCount; ++index) {
+      service_rules[index] &= deciding_rules[index];
+    }
+  }
+  return service_rules;
+}
+
 /// Applies the rules alone.
 OVERLAY_POLICY_STEP Verdict match_rules(const RulesView& rules, const EndpointRules& source,
                                         const EndpointRules& destination, Service service) {
+  if (get_service_flags(service) != 0) [[unlikely]] {
+    return select_rule(rules.get_header(), source.as_source, destination.as_destination,
+                       collect_service_rules(rules, service));
+  }
   return select_rule(rules.get_header(), source.as_source, destination.as_destination,
                      find_service_rules(rules, service));
+}
+
+/// True if the permission with `rule_index` names ports of `protocol`.
+OVERLAY_POLICY_STEP bool has_port_condition(const RulesView& rules, uint32_t rule_index,
+                                            uint8_t protocol) {
+  const RuleSet& any_port_rules = get_class_rules(rules, kUnknownPortClass + protocol);
+  return rule_index < rules.get_header().rule_count &&
+         (any_port_rules[mask_index(rule_index / 64, kRuleWordCount - 1)] >> rule_index % 64 & 1) ==
+             0;
 }
 
 /// False only if no destination would get the packets from `source` to a service with
@@ -200,7 +248,8 @@ OVERLAY_POLICY_STEP bool may_open_connection(const RulesHeader& header, const En
 
 OVERLAY_POLICY_STEP bool may_open_connection(const RulesView& rules, const EndpointRules& source,
                                              Service service) {
-  return may_open_connection(rules.get_header(), source, find_service_rules(rules, service));
+  return get_service_flags(service) != 0 ||
+         may_open_connection(rules.get_header(), source, find_service_rules(rules, service));
 }
 
 }  // namespace overlay::policy

@@ -4,7 +4,8 @@
 // An entry only records that the VM has opened a connection. Whether the rules allow that is judged
 // for each reply, so a change of the rules needs no pass over the table.
 //
-// A change of the layout needs new names for the classifier's map and for the runtime files.
+// A change of the layout needs new names for the classifier's map and for the runtime files. Fields
+// that start as 0 can be appended while the table fits in a bridge::PolicyBlock.
 #pragma once
 
 #include <array>
@@ -39,6 +40,8 @@ enum class Phase : uint8_t {
   /// Only an audit has delivered the peer's datagrams. They can be the replies of a flow that is
   /// older than the table, so the VM's first datagram after the audit opens the flow.
   kAuditedFlow,
+  /// A kAcceptedFlow that only the network's default has admitted.
+  kDefaultFlow,
   /// Only a result of select_next_phase(): the entry keeps its phase and its time.
   kUnchanged = 15,
 };
@@ -56,15 +59,19 @@ enum class Event : uint8_t {
   kReceivedReset,
   /// A packet of another protocol than TCP was delivered, and not as a reply.
   kAcceptedDatagram,
+  /// The same, but no rule matches it.
+  kDefaultDatagram,
   /// The same, but the rules deny it.
   kAuditedDatagram,
+  /// The rules no longer allow the peer's flow, and the VM may open one with the same key.
+  kEndedFlow,
   kAllowedFirstFragment,
   kQuery,
 };
 
 OVERLAY_POLICY_STEP constexpr bool is_opened_by_peer(Phase phase) {
   return phase == Phase::kAcceptedFlow || phase == Phase::kAcceptedStream ||
-         phase == Phase::kAuditedFlow;
+         phase == Phase::kAuditedFlow || phase == Phase::kDefaultFlow;
 }
 
 /// True if the VM has opened the connection, so that its replies can be allowed.
@@ -110,7 +117,11 @@ constexpr Phase select_next_phase(Event event, Phase phase) {
              : phase == kAbsent || phase == kReset || phase == kClosed ? kUnchanged
                                                                        : kReset;
     case Event::kAcceptedDatagram:
-      return phase == kAbsent || phase == kAuditedFlow ? kAcceptedFlow : phase;
+      return phase == kAbsent || is_accepted ? kAcceptedFlow : phase;
+    case Event::kDefaultDatagram:
+      return phase == kAbsent || phase == kAuditedFlow ? kDefaultFlow : phase;
+    case Event::kEndedFlow:
+      return is_accepted ? kAbsent : kUnchanged;
     case Event::kAuditedDatagram:
       return phase == kAbsent ? kAuditedFlow : phase;
     case Event::kAllowedFirstFragment:
@@ -176,11 +187,13 @@ struct ConnectionTable {
   /// A key can be in this many buckets. It is in none after an entry that was never used.
   static constexpr uint32_t kChoiceCount = 8;
   static constexpr uint32_t kProbeRequestCount = 512;
+  static constexpr uint32_t kServerPortWordCount = 256;
+  static constexpr uint32_t kSpareDatagramCount = 128;
 
   alignas(64) std::array<ConnectionEntry, kEntryCount> entries;
   /// The packets that would have opened a connection if the table had had room.
   uint64_t refused_count;
-  /// The VM, for the next process. `owner_mac` is 0 in a free table.
+  /// The VM. `owner_mac` is 0 in a free table.
   uint64_t owner_mac;
   uint64_t owner_id;
   uint32_t owner_vni;
@@ -188,7 +201,35 @@ struct ConnectionTable {
   uint64_t tracking_state;
   uint64_t has_probe_requests;
   std::array<ProbeRequest, kProbeRequestCount> probe_requests;
+  /// The ports on which the VM has accepted TCP connections, four in each word. They keep the
+  /// direction of a connection whose entry has expired or was replaced.
+  std::array<uint64_t, kServerPortWordCount> server_ports;
+  /// The kFragmented entries for which `entries` had no room: a hash of the key, and the time.
+  std::array<uint64_t, kSpareDatagramCount> spare_datagrams;
 };
+
+/// The ephemeral ports have words of their own, so that they displace no service's port.
+OVERLAY_POLICY_STEP uint64_t& get_server_port_word(ConnectionTable& table, uint16_t port) {
+  constexpr uint32_t kHalfCount = ConnectionTable::kServerPortWordCount / 2;
+  return table.server_ports[mask_index(port / 0x8000 * kHalfCount + port % (kHalfCount - 1),
+                                       ConnectionTable::kServerPortWordCount - 1)];
+}
+
+OVERLAY_POLICY_STEP bool is_server_port(ConnectionTable& table, uint16_t port) {
+  constexpr uint64_t kLowBits = 0x0001000100010001;
+  const uint64_t differences = load_word(get_server_port_word(table, port)) ^ port * kLowBits;
+  // True if one of the four differences is 0.
+  return ((differences - kLowBits) & ~differences & kLowBits << 15) != 0;
+}
+
+/// It replaces the oldest port of its word.
+OVERLAY_POLICY_STEP void add_server_port(ConnectionTable& table, uint16_t port) {
+  if (!is_server_port(table, port)) {
+    uint64_t& word = get_server_port_word(table, port);
+    const uint64_t ports = load_word(word);
+    replace_word(word, ports, ports << 16 | port);
+  }
+}
 
 /// It is exact for IPv4. An IPv6 key has a hash of the two addresses, whose collisions give a
 /// sender nothing that a forged source address would not.
@@ -197,6 +238,14 @@ struct ConnectionKey {
   uint64_t fields;
   uint64_t addresses;
 };
+
+OVERLAY_POLICY_STEP constexpr uint16_t get_local_port(uint64_t key_fields) {
+  return key_fields >> 16;
+}
+
+OVERLAY_POLICY_STEP constexpr bool is_datagram_key(uint64_t key_fields) {
+  return key_fields >> 40 == 3;
+}
 
 OVERLAY_POLICY_STEP constexpr uint64_t join_addresses(uint64_t local, uint64_t remote) {
   return (local << 32 | local >> 32) ^ remote;
@@ -253,14 +302,14 @@ OVERLAY_POLICY_STEP constexpr Ticks get_age(uint64_t word, Ticks now) {
 OVERLAY_POLICY_STEP constexpr Phase get_phase(uint64_t word, Ticks now) {
   const Phase phase = get_stored_phase(word);
   const Ticks timeout = phase <= Phase::kClosed ? to_age(8) : to_age(300);
-  return (phase < Phase::kAcceptedStream || phase == Phase::kAuditedFlow) &&
+  return (phase < Phase::kAcceptedStream || phase >= Phase::kAuditedFlow) &&
                  get_age(word, now) >= timeout
              ? Phase::kAbsent
              : phase;
 }
 
-/// A new entry can replace one with a lower priority. Those with priority 1, which a peer can
-/// cause, also replace each other.
+/// A new entry replaces the one with the lowest priority, unless that is 3. Those that a peer can
+/// cause have priority 1, so they displace one of the VM's own only where its own fill the table.
 OVERLAY_POLICY_STEP constexpr uint32_t get_priority(Phase phase, Ticks age) {
   if (phase == Phase::kAbsent) {
     return 0;
@@ -276,18 +325,16 @@ OVERLAY_POLICY_STEP constexpr uint32_t get_priority(Phase phase, Ticks age) {
   return phase == Phase::kResumed || is_idle ? 2 : 3;
 }
 
-/// Returns 0 if an entry with `priority` must not replace that with `word`. Otherwise a greater
+/// Returns 0 if the entry with `word` must not be replaced. Otherwise a greater
 /// result is a better choice, and kFreeEntryScore the best.
 inline constexpr uint32_t kFreeEntryScore = 3 * (kTickMask + 1);
-OVERLAY_POLICY_STEP constexpr uint32_t score_replacement(uint64_t word, uint32_t priority,
-                                                         Ticks now) {
+OVERLAY_POLICY_STEP constexpr uint32_t score_replacement(uint64_t word, Ticks now) {
   const Ticks age = get_age(word, now);
   const uint32_t old_priority = get_priority(get_phase(word, now), age);
   if (old_priority == 0) {
     return kFreeEntryScore;
   }
-  return old_priority < priority || old_priority == 1 ? (3 - old_priority) * (kTickMask + 1) + age
-                                                      : 0;
+  return old_priority < 3 ? (3 - old_priority) * (kTickMask + 1) + age : 0;
 }
 
 /// Returns the entry of `key`, which may have expired, and sets `word` to its word. Null if there
@@ -338,12 +385,11 @@ template <typename Score>
 OVERLAY_POLICY_STEP InsertResult insert_entry(ConnectionTable& table, const ConnectionKey& key,
                                               Phase phase, Ticks time, Ticks now, Score score) {
   const uint64_t hash = hash_key(key);
-  const uint32_t priority = get_priority(phase, get_age(time, now));
   uint64_t best = 0;
   OVERLAY_POLICY_UNROLL_FOR_BPF
   for (uint64_t step = 0; step < kSearchLength; ++step) {
     const uint64_t word = load_word(get_entry(table, hash, step).word);
-    const uint64_t candidate = uint64_t{score(word, priority, now)} * kSearchLength + step;
+    const uint64_t candidate = uint64_t{score(word, now)} * kSearchLength + step;
     // The maximum, without a branch for the verifier to follow.
     best += (candidate - best) & -((best - candidate) >> 63);
     if (best / kSearchLength >= kFreeEntryScore) {
@@ -356,13 +402,37 @@ OVERLAY_POLICY_STEP InsertResult insert_entry(ConnectionTable& table, const Conn
   if (best < kSearchLength) {
     return InsertResult::kFull;
   }
-  if (score(word, priority, now) != best / kSearchLength ||
-      !replace_word(entry.word, word, reserved_word)) {
+  if (score(word, now) != best / kSearchLength || !replace_word(entry.word, word, reserved_word)) {
     return InsertResult::kContended;
   }
   store_word(entry.addresses, key.addresses);
   replace_word(entry.word, reserved_word, make_word(key.fields, phase, time));
   return InsertResult::kInserted;
+}
+
+OVERLAY_POLICY_STEP uint64_t& get_spare_datagram(ConnectionTable& table, uint64_t hash) {
+  return table.spare_datagrams[mask_index(hash >> 32, ConnectionTable::kSpareDatagramCount - 1)];
+}
+
+OVERLAY_POLICY_STEP bool has_spare_datagram(ConnectionTable& table, const ConnectionKey& key,
+                                            Ticks now) {
+  const uint64_t hash = hash_key(key);
+  const uint64_t word = load_word(get_spare_datagram(table, hash));
+  return (word ^ hash) <= kTickMask &&
+         get_phase(make_word(0, Phase::kFragmented, word & kTickMask), now) != Phase::kAbsent;
+}
+
+/// A segment from a port that has accepted connections does not resume one as the VM's own.
+OVERLAY_POLICY_STEP Transitions restore_direction(ConnectionTable& table, const ConnectionKey& key,
+                                                  Transitions transitions) {
+  if ((transitions != tabulate_transitions(Event::kSentSegment) &&
+       transitions != tabulate_transitions(Event::kSentFin)) ||
+      !is_server_port(table, get_local_port(key.fields))) {
+    return transitions;
+  }
+  // An absent entry gets the next phase of an accepted one.
+  return transitions >> 4 << 4 |
+         (transitions >> 4 * static_cast<uint32_t>(Phase::kAcceptedStream) & 0xf);
 }
 
 /// Applies `transitions` to `key`, and returns its earlier phase. `insert` is insert_entry() for
@@ -371,13 +441,18 @@ template <typename Insert>
 OVERLAY_POLICY_STEP Phase update_connection(ConnectionTable& table, const ConnectionKey& key,
                                             Transitions transitions, Ticks now, Insert insert) {
   constexpr int kMaxAttemptCount = 4;
-  if (const Phase phase = update_entry(table, key, transitions, now); phase != Phase::kUnchanged)
-      [[likely]] {
+  transitions = restore_direction(table, key, transitions);
+  const Phase phase = update_entry(table, key, transitions, now);
+  if (transitions == tabulate_transitions(Event::kSentSynAck) && phase != Phase::kOpening) {
+    add_server_port(table, get_local_port(key.fields));
+  }
+  if (phase != Phase::kUnchanged) [[likely]] {
     return phase;
   }
   const auto first_phase = static_cast<Phase>(transitions & 0xf);
   if (first_phase == Phase::kUnchanged) {
-    return Phase::kAbsent;
+    return is_datagram_key(key.fields) && has_spare_datagram(table, key, now) ? Phase::kFragmented
+                                                                              : Phase::kAbsent;
   }
   InsertResult result = InsertResult::kContended;
   OVERLAY_POLICY_UNROLL_FOR_BPF
@@ -388,6 +463,9 @@ OVERLAY_POLICY_STEP Phase update_connection(ConnectionTable& table, const Connec
   }
   if (result != InsertResult::kInserted && is_opened_by_vm(first_phase)) {
     __sync_fetch_and_add(&table.refused_count, 1);
+  } else if (result != InsertResult::kInserted && first_phase == Phase::kFragmented) {
+    const uint64_t hash = hash_key(key);
+    store_word(get_spare_datagram(table, hash), (hash & ~uint64_t{kTickMask}) | now);
   }
   return Phase::kAbsent;
 }

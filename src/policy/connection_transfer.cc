@@ -31,6 +31,11 @@ std::vector<ConnectionRecord> export_connections(const ConnectionTable& table, u
                                                  uint32_t first_index, uint32_t end_index) {
   const Ticks now = to_ticks(now_ns);
   std::vector<ConnectionRecord> records;
+  for (const uint64_t& word : table.server_ports) {
+    if (const uint64_t ports = load_word(word); ports != 0 && first_index == 0) {
+      records.push_back({0, ports});
+    }
+  }
   for (const ConnectionEntry& entry :
        std::span(table.entries).subspan(first_index, end_index - first_index)) {
     const uint64_t word = load_word(entry.word);
@@ -56,7 +61,10 @@ void import_connections(ConnectionTable& table, std::span<const ConnectionRecord
     const ConnectionKey key = {record.word >> ConnectionEntry::kKeyShift, record.addresses};
     const Phase phase = get_stored_phase(record.word);
     const Ticks time = (now - record.word) & kTickMask;
-    if (key.fields >> 40 == 0 || phase <= Phase::kReserved || phase > Phase::kAuditedFlow) {
+    for (uint64_t ports = record.word == 0 ? record.addresses : 0; ports != 0; ports >>= 16) {
+      add_server_port(table, ports);
+    }
+    if (key.fields >> 40 == 0 || phase <= Phase::kReserved || phase > Phase::kDefaultFlow) {
       continue;
     }
     uint64_t word = 0;
@@ -87,6 +95,9 @@ uint32_t sweep_connections(ConnectionTable& table, uint64_t now_ns) {
     const Phase phase = get_phase(word, now);
     if (phase == Phase::kAbsent) {
       replace_word(entry.word, word, make_word(word >> ConnectionEntry::kKeyShift, phase, now));
+    } else if (phase == Phase::kAcceptedStream) {
+      // Another port may have replaced it, and release 0.5.0 records none.
+      add_server_port(table, get_local_port(word >> ConnectionEntry::kKeyShift));
     }
     count += is_opened_by_vm(phase) && phase > Phase::kClosed ? 1 : 0;
   }

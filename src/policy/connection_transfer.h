@@ -9,6 +9,7 @@
 namespace overlay::policy {
 
 /// An entry in a form that means the same on every host. Its word has an age in place of a time.
+/// If that word is 0, `addresses` is an element of ConnectionTable::server_ports.
 using ConnectionRecord = ConnectionEntry;
 
 /// Returns the connections in the entries from `first_index` to before `end_index`.

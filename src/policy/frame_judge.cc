@@ -17,9 +17,7 @@ Packet make_packet(bool is_ipv6, uint8_t protocol, uint16_t source_port,
 InsertResult insert_connection(ConnectionTable& table, const ConnectionKey& key, Phase phase,
                                Ticks time, Ticks now) {
   return insert_entry(table, key, phase, time, now,
-                      [](uint64_t word, uint32_t priority, Ticks now) {
-                        return score_replacement(word, priority, now);
-                      });
+                      [](uint64_t word, Ticks now) { return score_replacement(word, now); });
 }
 
 Packet parse_quoted_packet(wire::Bytes frame, const Packet& error) {

@@ -52,6 +52,9 @@ struct FrameSteps {
                                              Service service) const {
     return policy::match_rules(rules, source, destination, service);
   }
+  bool has_port_condition(uint32_t rule_index, uint8_t protocol) const {
+    return policy::has_port_condition(rules, rule_index, protocol);
+  }
   [[gnu::always_inline]] bool may_open_connection(Service service) const {
     return policy::may_open_connection(rules, vm, service);
   }

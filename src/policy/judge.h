@@ -4,6 +4,7 @@
 //
 //   const RulesHeader& get_header()
 //   Verdict match_rules(const EndpointRules& source, const EndpointRules& destination, Service)
+//   bool has_port_condition(rule_index, protocol)
 //   bool may_open_connection(Service)                 for the local VM
 //   Phase update_connection(ConnectionKey, Transitions)
 //   bool handle_unknown_reply()                       see unknown_replies.h
@@ -86,6 +87,17 @@ OVERLAY_POLICY_STEP Verdict judge_icmp_error(Steps& steps, const EndpointRules& 
              : Verdict{};
 }
 
+/// For a denied datagram of a flow that the peer has opened, and that the VM may open too. True if
+/// the VM's next datagram must count as a request of its own, and not as an answer that would keep
+/// the peer's flow alive without its rule. `denial` and `opening` are the two directions' verdicts.
+template <typename Steps>
+OVERLAY_POLICY_STEP bool may_reverse_flow(Steps& steps, const Packet& packet, Phase phase,
+                                          Verdict denial, Verdict opening) {
+  return packet.source_port == packet.destination_port ||
+         (phase == Phase::kDefaultFlow && denial.rule_index == steps.get_header().rule_count) ||
+         steps.has_port_condition(opening.rule_index, packet.protocol);
+}
+
 /// `verdict` is that of the rules alone.
 template <typename Steps>
 OVERLAY_POLICY_STEP Verdict judge_by_connection(Steps& steps, const RulesHeader& header,
@@ -104,6 +116,11 @@ OVERLAY_POLICY_STEP Verdict judge_by_connection(Steps& steps, const RulesHeader&
     if (is_opened_by_vm(phase) || (phase == Phase::kAbsent && steps.handle_unknown_reply())) {
       return {opening.rule_index, Reason::kReply, true};
     }
+    if (opening.is_allowed && packet.kind == PacketKind::kDatagram &&
+        (phase == Phase::kAcceptedFlow || phase == Phase::kDefaultFlow) &&
+        may_reverse_flow(steps, packet, phase, verdict, opening)) {
+      steps.update_connection(key, tabulate_transitions(Event::kEndedFlow));
+    }
   } else if (packet.kind == PacketKind::kIcmpError) {
     if (const Verdict related = judge_icmp_error(steps, peer, vm, packet); related.is_allowed) {
       return {related.rule_index, Reason::kRelated, true};
@@ -114,9 +131,10 @@ OVERLAY_POLICY_STEP Verdict judge_by_connection(Steps& steps, const RulesHeader&
   if (packet.kind == PacketKind::kDatagram &&
       (verdict.is_allowed || (header.is_audited != 0 && !steps.is_learning())) &&
       steps.may_open_connection(get_reverse_service(packet))) {
-    steps.update_connection(key, verdict.is_allowed
-                                     ? tabulate_transitions(Event::kAcceptedDatagram)
-                                     : tabulate_transitions(Event::kAuditedDatagram));
+    steps.update_connection(key, !verdict.is_allowed ? tabulate_transitions(Event::kAuditedDatagram)
+                                 : verdict.rule_index == header.rule_count
+                                     ? tabulate_transitions(Event::kDefaultDatagram)
+                                     : tabulate_transitions(Event::kAcceptedDatagram));
   }
   return verdict;
 }
@@ -126,11 +144,17 @@ template <typename Steps>
 OVERLAY_POLICY_STEP Verdict judge_received_packet(Steps& steps, const RulesHeader& header,
                                                   const EndpointRules& peer,
                                                   const EndpointRules& vm, const Packet& packet) {
-  Verdict verdict = {0, Reason::kExempt, true};
+  Verdict verdict = {};
   if (header.is_stateful == 0 || packet.kind != PacketKind::kExempt) [[likely]] {
     verdict = steps.match_rules(peer, vm, packet.service);
     if (header.is_stateful != 0) {
       verdict = judge_by_connection(steps, header, peer, vm, packet, verdict);
+    }
+  }
+  if (!verdict.is_allowed && header.is_stateful != 0 && is_exempt(packet)) [[unlikely]] {
+    verdict = steps.match_rules(peer, vm, packet.service | kExemptFlag);
+    if (verdict.is_allowed || verdict.rule_index == header.rule_count) {
+      verdict = {0, Reason::kExempt, true};
     }
   }
   if (packet.fragment == FragmentKind::kNone || header.needs_connection_table == 0) [[likely]] {

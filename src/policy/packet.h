@@ -28,7 +28,39 @@ using Service = uint32_t;
 inline constexpr uint32_t kUnknownPortClass = 256;
 inline constexpr uint32_t kUnknownProtocolClass = 512;
 inline constexpr uint32_t kNonIpClass = 513;
-inline constexpr uint32_t kServiceClassCount = 514;
+/// No packet has it. Its rules are those that can decide about an exempt packet: see kExemptFlag.
+inline constexpr uint32_t kExemptClass = 514;
+inline constexpr uint32_t kServiceClassCount = 515;
+
+/// The protocols of IPv4 that are extension headers in IPv6: AH, mobility, HIP and shim6. A packet
+/// with such a header matches the rules for that protocol, and those for what follows it.
+inline constexpr uint32_t kHeaderProtocolCount = 4;
+OVERLAY_POLICY_STEP constexpr uint8_t get_header_protocol(uint32_t index) {
+  return index == 0 ? 51 : index == 1 ? 135 : index == 2 ? 139 : 140;
+}
+
+/// The flags of a Service, above its class. With kExemptFlag, a denial applies only if it names the
+/// packet's port, its ICMP type or one of its header protocols.
+inline constexpr Service kExemptFlag = 1 << 27;
+/// Shifted by the index of get_header_protocol().
+inline constexpr Service kHeaderProtocolFlag = 1 << 28;
+
+OVERLAY_POLICY_STEP Service get_header_flag(uint8_t protocol) {
+  Service flag = 0;
+  OVERLAY_POLICY_UNROLL
+  for (uint32_t index = 0; index < kHeaderProtocolCount; ++index) {
+    flag |= get_zero_mask(protocol ^ get_header_protocol(index)) & kHeaderProtocolFlag << index;
+  }
+  return flag;
+}
+
+OVERLAY_POLICY_STEP constexpr Service get_service_flags(Service service) {
+  return service & ~(kExemptFlag - 1);
+}
+
+OVERLAY_POLICY_STEP constexpr uint32_t get_service_class(Service service) {
+  return service % kExemptFlag >> 16;
+}
 
 OVERLAY_POLICY_STEP constexpr Service make_service(uint32_t service_class, uint16_t port = 0) {
   return service_class << 16 | port;
@@ -37,11 +69,13 @@ OVERLAY_POLICY_STEP constexpr Service make_service(uint32_t service_class, uint1
 enum class PacketKind : uint8_t {
   /// It belongs to no connection.
   kUntracked,
-  /// Address resolution, neighbor discovery, multicast listener discovery or DHCP.
+  /// Address resolution, neighbor discovery, multicast listener discovery, or DHCP between a
+  /// client's and a server's port. See also is_exempt().
   kExempt,
   kTcpSegment,
   /// Of any protocol but TCP and ICMP.
   kDatagram,
+  /// Also the other ICMP queries, such as timestamps.
   kEchoRequest,
   kEchoReply,
   kIcmpError,
@@ -64,7 +98,8 @@ struct Packet {
   uint32_t vlan_mask;
   uint32_t fragment_id;
   Service service;
-  /// Both are the identifier of an echo message, and 0 for another protocol without ports.
+  /// For an ICMP query and its reply, the requester's is the identifier, and the responder's also
+  /// depends on the query's type. Both are 0 for another protocol without ports.
   uint16_t source_port;
   uint16_t destination_port;
   uint16_t ip_offset;
@@ -90,10 +125,26 @@ OVERLAY_POLICY_STEP constexpr uint8_t get_echo_request_type(uint8_t protocol) {
   return protocol == wire::kProtocolIcmp ? 8 : 128;
 }
 
+OVERLAY_POLICY_STEP constexpr bool is_icmp_query(uint8_t protocol, uint8_t type) {
+  // Echo, timestamp, information, address mask, node information and extended echo.
+  return protocol == wire::kProtocolIcmp
+             ? type == 8 || type == 13 || type == 15 || type == 17 || type == 42
+             : type == 128 || type == 139 || type == 160;
+}
+
+OVERLAY_POLICY_STEP constexpr uint8_t get_icmp_reply_type(uint8_t query_type) {
+  return query_type == 8 ? 0 : query_type + 1;
+}
+
+OVERLAY_POLICY_STEP constexpr uint8_t get_icmp_query_type(uint8_t reply_type) {
+  return reply_type == 0 ? 8 : reply_type - 1;
+}
+
 /// The service of the packets that `reply` answers.
 OVERLAY_POLICY_STEP Service get_reverse_service(const Packet& reply) {
-  return make_service(reply.protocol, reply.kind == PacketKind::kEchoReply
-                                          ? get_echo_request_type(reply.protocol)
+  return get_service_flags(reply.service) |
+         make_service(reply.protocol, reply.kind == PacketKind::kEchoReply
+                                          ? get_icmp_query_type(reply.service)
                                           : reply.source_port);
 }
 
@@ -101,10 +152,11 @@ OVERLAY_POLICY_STEP PacketKind classify_icmp(bool is_ipv6, uint8_t protocol, uin
   if (is_ipv6 != (protocol == wire::kProtocolIcmpv6)) {
     return PacketKind::kUntracked;
   }
-  if (type == get_echo_request_type(protocol)) {
+  if (is_icmp_query(protocol, type)) {
     return PacketKind::kEchoRequest;
   }
-  if (type == (is_ipv6 ? 129 : 0)) {
+  if (const uint8_t query_type = get_icmp_query_type(type);
+      is_icmp_query(protocol, query_type) && get_icmp_reply_type(query_type) == type) {
     return PacketKind::kEchoReply;
   }
   // Unreachable, too big, time exceeded and parameter problem.
@@ -116,11 +168,21 @@ OVERLAY_POLICY_STEP PacketKind classify_icmp(bool is_ipv6, uint8_t protocol, uin
                                                                   : PacketKind::kUntracked;
 }
 
+OVERLAY_POLICY_STEP bool is_dhcp_port(bool is_ipv6, uint16_t port) {
+  return static_cast<uint16_t>(port - (is_ipv6 ? 546 : 67)) <= 1;
+}
+
 OVERLAY_POLICY_STEP bool is_dhcp(bool is_ipv6, uint16_t source_port, uint16_t destination_port) {
-  const uint16_t client_port = is_ipv6 ? 546 : 68;
-  const uint16_t server_port = is_ipv6 ? 547 : 67;
-  return (source_port == client_port && destination_port == server_port) ||
-         (source_port == server_port && destination_port == client_port);
+  return is_dhcp_port(is_ipv6, destination_port) && is_dhcp_port(is_ipv6, source_port) &&
+         source_port != destination_port;
+}
+
+/// True if `packet` needs no rule in a stateful network. RFC 2131 and RFC 8415 fix only DHCP's
+/// destination ports, but a datagram from another port can also belong to an ordinary flow.
+OVERLAY_POLICY_STEP bool is_exempt(const Packet& packet) {
+  return packet.kind == PacketKind::kExempt ||
+         (packet.kind == PacketKind::kDatagram && packet.protocol == wire::kProtocolUdp &&
+          is_dhcp_port(packet.ether_type == wire::kEtherTypeIpv6, packet.destination_port));
 }
 
 /// Completes `packet`, which has its protocol, from the first 8 bytes of its transport header.
@@ -142,6 +204,11 @@ OVERLAY_POLICY_STEP void classify_transport(uint64_t header, Packet& packet) {
     packet.source_port = packet.destination_port = static_cast<uint16_t>(header >> 16);
     packet.service = make_service(protocol, header >> 56);
     packet.kind = classify_icmp(is_ipv6, protocol, header >> 56);
+    if (packet.kind == PacketKind::kEchoRequest) {
+      packet.destination_port ^= header >> 56 ^ get_echo_request_type(protocol);
+    } else if (packet.kind == PacketKind::kEchoReply) {
+      packet.source_port ^= get_icmp_query_type(header >> 56) ^ get_echo_request_type(protocol);
+    }
   } else {
     packet.service = make_service(protocol);
     packet.kind = PacketKind::kDatagram;
@@ -155,6 +222,8 @@ struct IpPayload {
   uint32_t end_offset;
   uint32_t fragment_offset;
   bool has_more_fragments;
+  /// The get_header_flag() of each extension header before it.
+  Service header_flags;
 };
 
 template <typename Reader>
@@ -197,6 +266,7 @@ template <typename Reader>
 OVERLAY_POLICY_STEP bool skip_extension_header(const Reader& reader, Packet& packet,
                                                IpPayload& payload) {
   alignas(8) uint8_t header[8];
+  payload.header_flags |= get_header_flag(packet.protocol);
   if (payload.has_more_fragments || payload.fragment_offset != 0 ||
       !reader.read_bytes(payload.offset, header, sizeof header)) {
     return false;
@@ -246,18 +316,13 @@ OVERLAY_POLICY_STEP bool parse_ipv6_headers(const Reader& reader, Packet& packet
   return !is_extension_header(packet.protocol);
 }
 
-/// Parses the IP packet that `packet.ether_type`, `packet.ip_offset` and `packet.vlan_mask`
-/// describe. An ICMP error need only quote 8 bytes of the transport header.
+/// Completes `packet`, which has its protocol. An ICMP error need only quote 8 bytes of the
+/// transport header.
 template <typename Reader>
-OVERLAY_POLICY_STEP void parse_ip_packet(const Reader& reader, bool is_quoted, Packet& packet) {
+OVERLAY_POLICY_STEP void parse_ip_payload(const Reader& reader, const IpPayload& payload,
+                                          bool is_quoted, Packet& packet) {
   constexpr uint32_t kTcpFlagsOffset = 13;
   const bool is_ipv6 = packet.ether_type == wire::kEtherTypeIpv6;
-  packet.service = make_service(kUnknownProtocolClass);
-  IpPayload payload = {};
-  if (!(is_ipv6 ? parse_ipv6_headers(reader, packet, payload)
-                : parse_ipv4_header(reader, packet, payload))) [[unlikely]] {
-    return;
-  }
   const uint8_t protocol = packet.protocol;
   const bool is_tcp = protocol == wire::kProtocolTcp;
   if (payload.fragment_offset != 0) [[unlikely]] {
@@ -290,6 +355,20 @@ OVERLAY_POLICY_STEP void parse_ip_packet(const Reader& reader, bool is_quoted, P
       packet.kind = PacketKind::kUntracked;
     }
   }
+}
+
+/// Parses the IP packet that `packet.ether_type`, `packet.ip_offset` and `packet.vlan_mask`
+/// describe.
+template <typename Reader>
+OVERLAY_POLICY_STEP void parse_ip_packet(const Reader& reader, bool is_quoted, Packet& packet) {
+  packet.service = make_service(kUnknownProtocolClass);
+  IpPayload payload = {};
+  if (packet.ether_type == wire::kEtherTypeIpv6 ? parse_ipv6_headers(reader, packet, payload)
+                                                : parse_ipv4_header(reader, packet, payload))
+      [[likely]] {
+    parse_ip_payload(reader, payload, is_quoted, packet);
+  }
+  packet.service |= payload.header_flags;
 }
 
 OVERLAY_POLICY_STEP constexpr bool is_vlan_type(uint16_t ether_type) {

@@ -46,6 +46,10 @@ class Compiler {
         rule_indexes_by_protocol_[rules[index]->protocol()].push_back(index);
         header_.inspects_packets = 1;
         header_.needs_connection_table |= has_port_condition(*rules[index]);
+        if (!schema::is_allowing(*rules[index]) &&
+            (has_port_condition(*rules[index]) || get_header_flag(rules[index]->protocol()) != 0)) {
+          insert_rule(explicit_denials_, index);
+        }
       } else {
         insert_rule(any_protocol_rules_, index);
       }
@@ -145,6 +149,10 @@ class Compiler {
   void compile_services() {
     class_nodes_.fill(make_leaf(any_protocol_rules_));
     class_nodes_[kUnknownProtocolClass] = make_leaf(join_sets(any_protocol_rules_, denying_rules_));
+    class_nodes_[kExemptClass] =
+        explicit_denials_ != RuleSet()
+            ? make_leaf(join_sets(header_.allowing_rules, explicit_denials_))
+            : 0;
     for (const auto& [protocol, rule_indexes] : rule_indexes_by_protocol_) {
       RuleSet any_port_rules = any_protocol_rules_;
       RuleSet port_denials = {};
@@ -208,6 +216,8 @@ class Compiler {
   Rules rules_;
   RulesHeader header_ = {};
   RuleSet denying_rules_ = {};
+  /// Those that outrank an exemption.
+  RuleSet explicit_denials_ = {};
   RuleSet any_protocol_rules_ = {};
   std::map<uint8_t, std::vector<size_t>> rule_indexes_by_protocol_;
   std::array<ServiceNode, kServiceClassCount> class_nodes_ = {};
@@ -270,7 +280,7 @@ Verdict Policy::judge_reply(Tags opener_tags, Tags responder_tags, const Packet&
   std::swap(reply.source_port, reply.destination_port);
   if (request.kind == PacketKind::kEchoRequest) {
     const bool is_ipv6 = request.ether_type == wire::kEtherTypeIpv6;
-    reply = make_packet(is_ipv6, request.protocol, 0, is_ipv6 ? 129 : 0);
+    reply = make_packet(is_ipv6, request.protocol, 0, get_icmp_reply_type(request.service));
   } else if (has_ports(request.protocol)) {
     reply.service = make_service(reply.protocol, reply.destination_port);
   }

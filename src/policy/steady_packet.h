@@ -33,7 +33,7 @@ OVERLAY_POLICY_STEP constexpr bool has_steady_flags(uint8_t tcp_flags) {
 /// The result is invalid unless `packet` is steady.
 OVERLAY_POLICY_STEP SteadyPacket make_steady_packet(const Packet& packet) {
   const bool is_steady =
-      packet.fragment == FragmentKind::kNone &&
+      packet.fragment == FragmentKind::kNone && get_service_flags(packet.service) == 0 &&
       (packet.kind == PacketKind::kDatagram ||
        (packet.kind == PacketKind::kTcpSegment && has_steady_flags(packet.tcp_flags)));
   return {is_steady ? make_connection_key(packet, /*is_sent=*/true) : ConnectionKey{}};
@@ -72,7 +72,7 @@ using PhaseSet = uint32_t;
 consteval PhaseSet list_steady_phases(Event event) {
   PhaseSet phases = 0;
   for (auto index = static_cast<uint32_t>(Phase::kReset);
-       index <= static_cast<uint32_t>(Phase::kAuditedFlow); ++index) {
+       index <= static_cast<uint32_t>(Phase::kDefaultFlow); ++index) {
     const auto phase = static_cast<Phase>(index);
     const Phase next_phase = select_next_phase(event, phase);
     const bool is_steady = (next_phase == phase || next_phase == Phase::kUnchanged) &&
@@ -90,8 +90,9 @@ OVERLAY_POLICY_STEP PhaseSet get_sender_phases(const SteadyPacket& packet) {
 }
 
 /// The same for the receiver, which also admits a packet that is not `is_allowed` as a reply.
-OVERLAY_POLICY_STEP PhaseSet get_receiver_phases(bool is_allowed) {
-  return is_allowed ? list_steady_phases(Event::kAcceptedDatagram)
+OVERLAY_POLICY_STEP PhaseSet get_receiver_phases(bool is_allowed, bool is_default = false) {
+  return is_allowed ? (is_default ? list_steady_phases(Event::kDefaultDatagram)
+                                  : list_steady_phases(Event::kAcceptedDatagram))
                     : list_steady_phases(Event::kReceivedReply);
 }
 

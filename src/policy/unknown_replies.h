@@ -13,6 +13,9 @@ namespace overlay::policy {
 template <typename Reader>
 OVERLAY_POLICY_STEP bool handle_unknown_reply(ConnectionTable& table, const Reader& reader,
                                               const Packet& packet, int32_t outer_tag) {
+  if (packet.kind == PacketKind::kTcpSegment && is_server_port(table, packet.destination_port)) {
+    return false;
+  }
   // A guest without the connection ignores these, but not a datagram.
   if (load_word(table.tracking_state) == kLearning) {
     return packet.kind != PacketKind::kDatagram;

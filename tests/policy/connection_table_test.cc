@@ -203,6 +203,47 @@ TEST_F(Connections, AFloodFromPeersDisplacesAndRefusesNoConnection) {
   EXPECT_EQ(count_admitted_replies(50'000), 50'000);
 }
 
+TEST_F(Connections, AnAcceptedStreamThatLostItsEntryDoesNotBecomeTheVms) {
+  Flow replaced = make_flow(1), reset = make_flow(2);
+  for (const Flow& flow : {replaced, reset}) {
+    send_packet(flow.with_flags(kTcpSyn | kTcpAck));
+  }
+  EXPECT_FALSE(receive_packet(reset.reverse().with_flags(kTcpReset)));
+  now += 10min;
+  for (uint32_t index = 0; index < 300'000; ++index) {
+    send_packet(make_flow(index, wire::kProtocolUdp));
+  }
+  now += 10min;
+  const std::vector<ConnectionRecord> records = export_connections(*table, now.count());
+  table = std::make_unique<ConnectionTable>();
+  import_connections(*table, records, now.count());
+  for (const Flow& flow : {replaced, reset}) {
+    EXPECT_FALSE(receive_packet(flow.reverse()));
+    EXPECT_TRUE(take_connection_probes(*table, now.count()).empty());
+    send_packet(flow.with_flags(flow.source_port % 2 == 0 ? kTcpAck : kTcpFin | kTcpAck));
+    EXPECT_FALSE(receive_packet(flow.reverse()));
+  }
+}
+
+TEST_F(Connections, AFullTablePassesTheFragmentsOfAnAllowedDatagram) {
+  for (uint32_t index = 0; index < 300'000; ++index) {
+    send_packet(make_flow(index, wire::kProtocolUdp));
+  }
+  uint16_t id = 0;
+  const Flow reply = udp.reverse();
+  const auto receive_fragment = [&](size_t offset, size_t end_offset) {
+    const Buffer frame = build_fragment(reply, build_datagram(reply), offset, end_offset, id);
+    return make_steps().judge_frame(peer, frame, parse_frame(frame)).is_allowed;
+  };
+  for (; id < 1000; ++id, now += 100ms) {
+    ASSERT_FALSE(receive_fragment(48, kDatagramSize)) << id;
+    ASSERT_TRUE(receive_fragment(0, 48)) << id;
+    ASSERT_TRUE(receive_fragment(48, kDatagramSize)) << id;
+  }
+  id = 0;
+  EXPECT_FALSE(receive_fragment(48, kDatagramSize));
+}
+
 TEST_F(Connections, ConcurrentWritersLoseNoConnection) {
   constexpr uint32_t kFlowCount = 48'000;
   {

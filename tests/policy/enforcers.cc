@@ -121,6 +121,11 @@ class ClassifierEnforcer final : public Enforcer {
     publisher_.reclaim_blocks(now_);
   }
 
+  bool withdraw_rules() override {
+    publisher_.withdraw_network(kVni, now_);
+    return !is_local_;
+  }
+
   bool transfer_frame(int source, int destination, Buffer frame) override {
     // The classifier's uplink_verdict.h: admitted, for port 0, and not on a lane.
     constexpr uint32_t kAdmittedPriority = 0x4f583e00;

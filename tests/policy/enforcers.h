@@ -20,6 +20,8 @@ class Enforcer {
   virtual ~Enforcer() = default;
 
   virtual void set_rules(const schema::Network& network, const TagsByVm& tags) = 0;
+  /// As if the classifier's memory were exhausted. Returns false if the path does not depend on it.
+  virtual bool withdraw_rules() { return false; }
   /// Gives `frame` the addresses of the two VMs, and sends it. Returns true if it is delivered.
   virtual bool transfer_frame(int source, int destination, Buffer frame) = 0;
   /// By the rule's ID.

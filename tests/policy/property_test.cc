@@ -16,6 +16,9 @@ enum class Knowledge { kAll, kProtocol, kNothing, kNotIp };
 
 struct Reference {
   bool matches_service(const schema::Rule& rule, const Flow& flow, Knowledge knowledge) const {
+    if (rule.has_protocol() && std::ranges::count(visible_headers, rule.protocol()) != 0) {
+      return true;
+    }
     if (!rule.has_protocol() || knowledge == Knowledge::kNotIp) {
       return !rule.has_protocol();
     }
@@ -55,6 +58,8 @@ struct Reference {
 
   schema::Network network;
   TagsByVm tags;
+  /// The IPv6 extension headers that a host can see in the judged packet.
+  std::vector<uint8_t> visible_headers;
 };
 
 class RandomRules : public PathTest {
@@ -84,7 +89,8 @@ class RandomRules : public PathTest {
       rule.set_destination_tag(draw_tag(tag_count));
     }
     if (draw_number(12) != 0) {
-      rule.set_protocol(draw_protocol());
+      rule.set_protocol(has_header_rules && draw_number(8) == 0 ? draw_value({51, 135, 139, 140})
+                                                                : draw_protocol());
     }
     for (uint32_t count = draw_value({0, 1, 1, 2, 16}); count != 0 && rule.has_protocol();
          --count) {
@@ -141,9 +147,11 @@ class RandomRules : public PathTest {
 
   std::mt19937 generator{20270110};
   Reference reference;
+  bool has_header_rules = false;
 };
 
 TEST_P(RandomRules, VerdictsAndCountsAgreeWithAScan) {
+  has_header_rules = true;
   std::array<int, 2> verdict_counts = {};
   for (int round = 0; round < 120; ++round) {
     replace_rules(/*is_stateful=*/false);
@@ -160,6 +168,12 @@ TEST_P(RandomRules, VerdictsAndCountsAgreeWithAScan) {
         frame = PacketBuilder(46).add_ethernet().build();
         knowledge = Knowledge::kNotIp;
       }
+      reference.visible_headers = shape.extension_headers;
+      std::ranges::reverse(reference.visible_headers);
+      const bool has_headers =
+          flow.is_ipv6 && shape.vlan_ids.size() <= 2 && knowledge != Knowledge::kNotIp;
+      reference.visible_headers.resize(
+          std::min<size_t>(shape.extension_headers.size(), has_headers ? 8 : 0));
       const auto [is_allowed, rule_id] = reference.scan_rules(flow, knowledge);
       ASSERT_EQ(enforcer->transfer_frame(flow.source, flow.destination, frame), is_allowed)
           << "round " << round << ": " << describe_flow(flow);

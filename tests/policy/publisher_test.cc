@@ -27,6 +27,9 @@ class Publisher : public ::testing::Test {
         return false;
       }
     }
+    if (!PolicyDirectory::has_rules(entry)) {
+      return false;
+    }
     const uint8_t* block = blocks.get_block(entry >> 24 & 0xffff)->bytes;
     const auto& network = reinterpret_cast<const PublishedNetwork&>(block[entry & 0xffffff]);
     const NetworkRules rules = make_rules(tag);
@@ -90,6 +93,16 @@ TEST_F(Publisher, InheritedRulesApplyUntilTheyAreReplaced) {
   publisher.reclaim_blocks(now + PolicyPublisher::kReuseDelay);
   EXPECT_TRUE(is_published(1, 3));
   EXPECT_EQ(blocks.list_owners().size(), 1);
+}
+
+TEST_F(Publisher, AWeakPointerToATableExpiresBeforeItsBlockIsReused) {
+  const BlockId id = blocks.allocate_block({1, 0x020000000001, 0});
+  std::shared_ptr<policy::ConnectionTable> table = blocks.share_table(id);
+  const std::weak_ptr<policy::ConnectionTable> reference = table;
+  EXPECT_TRUE(blocks.is_referenced(id));
+  table.reset();
+  EXPECT_FALSE(blocks.is_referenced(id));
+  EXPECT_TRUE(reference.expired());
 }
 
 }  // namespace

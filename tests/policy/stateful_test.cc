@@ -89,6 +89,16 @@ TEST_P(StatefulNetwork, AnOlderConnectionResumesWithItsOpenersNextSegment) {
   EXPECT_TRUE(send_packet(tcp.reverse()));
 }
 
+TEST_P(StatefulNetwork, AnAdmittedPacketPassesWithoutRulesOnlyIfItsNetworkHasNone) {
+  const Flow denied = udp.reverse();
+  if (enforcer->withdraw_rules()) {
+    EXPECT_FALSE(send_packet(denied));
+  }
+  network.Clear();
+  apply_rules();
+  EXPECT_TRUE(send_packet(denied));
+}
+
 TEST_P(StatefulNetwork, RemovingATagEndsItsConnections) {
   open_connection(tcp);
   tags[kDatabase].clear();
@@ -156,7 +166,9 @@ TEST_P(StatefulNetwork, AddressResolutionAndDhcpPass) {
   EXPECT_EQ(count_deliveries(), 13);
   EXPECT_THAT(enforcer->get_rule_counts(), IsEmpty());
   EXPECT_FALSE(send_exempt(false, wire::kProtocolUdp, 68, 22));
-  EXPECT_FALSE(send_exempt(false, wire::kProtocolUdp, 1000, 67));
+  EXPECT_TRUE(send_exempt(false, wire::kProtocolUdp, 1000, 67));
+  EXPECT_TRUE(send_exempt(true, wire::kProtocolUdp, 547, 547));
+  EXPECT_FALSE(send_exempt(false, wire::kProtocolUdp, 68, 69));
   EXPECT_FALSE(send_exempt(false, wire::kProtocolTcp, 68, 67));
   EXPECT_FALSE(send_exempt(true, wire::kProtocolUdp, 68, 67));
   EXPECT_FALSE(send_exempt(false, wire::kProtocolIcmpv6, 0, 135));
@@ -164,6 +176,101 @@ TEST_P(StatefulNetwork, AddressResolutionAndDhcpPass) {
   network.set_stateful(false);
   apply_rules();
   EXPECT_EQ(count_deliveries(), 0);
+}
+
+TEST_P(StatefulNetwork, OnlyADenialThatNamesAnExemptPacketStopsIt) {
+  const Flow advertisement = {true, wire::kProtocolIcmpv6, kUntagged, kWeb, 0, 134};
+  const Flow solicitation = {true, wire::kProtocolIcmpv6, kUntagged, kWeb, 0, 135};
+  Flow offer = {false, wire::kProtocolUdp, kUntagged, kWeb, 67, 68};
+  network.clear_rules();
+  network.add_rules()->set_source_tag(kDatabaseTag);
+  schema::set_action(*network.mutable_rules(0), true);
+  network.add_rules();
+  network.add_rules()->set_protocol(wire::kProtocolIcmpv6);
+  apply_rules();
+  EXPECT_TRUE(send_packet(advertisement));
+  EXPECT_TRUE(send_packet(offer));
+
+  network.mutable_rules(2)->add_icmp_types(134);
+  add_rule(wire::kProtocolUdp, 68);
+  network.mutable_rules(3)->clear_source_tag();
+  network.mutable_rules(3)->clear_destination_tag();
+  schema::set_action(*network.mutable_rules(3), false);
+  apply_rules();
+  EXPECT_TRUE(send_packet(solicitation));
+  EXPECT_FALSE(send_packet(advertisement));
+  EXPECT_FALSE(send_packet(advertisement, {.extension_headers = {51}}));
+  EXPECT_FALSE(send_packet(offer));
+  offer.source_port = 1000;
+  EXPECT_FALSE(send_packet(offer));
+  EXPECT_THAT(enforcer->get_rule_counts(),
+              UnorderedElementsAre(Pair(get_rule_id(2), 2), Pair(get_rule_id(3), 2)));
+  offer.source = kDatabase;
+  offer.source_port = 67;
+  EXPECT_TRUE(send_packet(offer)) << "an earlier permission matches";
+}
+
+TEST_P(StatefulNetwork, AnIcmpQueryAdmitsOnlyItsOwnReply) {
+  schema::Rule& rule = *network.add_rules();
+  rule.set_source_tag(kWebTag);
+  schema::set_action(rule, true);
+  apply_rules();
+  for (const auto& [is_ipv6, query_type, reply_type] : {std::tuple(false, 8, 0),
+                                                        {false, 13, 14},
+                                                        {false, 15, 16},
+                                                        {false, 17, 18},
+                                                        {false, 42, 43},
+                                                        {true, 128, 129},
+                                                        {true, 139, 140},
+                                                        {true, 160, 161}}) {
+    const Flow query = {is_ipv6, is_ipv6 ? wire::kProtocolIcmpv6 : wire::kProtocolIcmp,
+                        kWeb,    kDatabase,
+                        7,       static_cast<uint16_t>(query_type)};
+    Flow reply = query.reverse();
+    reply.destination_port = reply_type;
+    EXPECT_FALSE(send_packet(reply)) << reply_type;
+    EXPECT_TRUE(send_packet(query));
+    EXPECT_TRUE(send_packet(reply)) << reply_type;
+  }
+}
+
+TEST_P(StatefulNetwork, AFlowWhoseServerWasFirstUnderTheDefaultGetsRepliesAgain) {
+  network.mutable_rules(1)->clear_ports();
+  network.set_default_deny(false);
+  apply_rules();
+  EXPECT_TRUE(send_packet(udp.reverse()));
+  EXPECT_TRUE(send_packet(udp));
+  network.set_default_deny(true);
+  apply_rules();
+  EXPECT_FALSE(send_packet(udp.reverse()));
+  EXPECT_FALSE(send_packet(udp.reverse())) << "the client has sent nothing since";
+  EXPECT_TRUE(send_packet(udp));
+  EXPECT_TRUE(send_packet(udp.reverse()));
+}
+
+TEST_P(StatefulNetwork, AServerReopensAnEndedFlowOnlyWithEqualPortsOrARuleForThePort) {
+  schema::Rule& any_port_rule = *network.add_rules();
+  any_port_rule.set_source_tag(kDatabaseTag);
+  schema::set_action(any_port_rule, true);
+  add_rule(wire::kProtocolUdp, 5000);
+  network.mutable_rules(3)->set_source_tag(kDatabaseTag);
+  network.mutable_rules(3)->set_destination_tag(kWebTag);
+  network.mutable_rules()->SwapElements(2, 3);
+  const schema::Network original = network;
+  for (const uint16_t client_port : {53, 5000, 40000}) {
+    Flow flow = udp;
+    flow.source_port = client_port;
+    network = original;
+    apply_rules();
+    EXPECT_TRUE(send_packet(flow));
+    EXPECT_TRUE(send_packet(flow.reverse()));
+    network.mutable_rules()->DeleteSubrange(1, 1);
+    apply_rules();
+    EXPECT_FALSE(send_packet(flow));
+    EXPECT_FALSE(send_packet(flow));
+    EXPECT_TRUE(send_packet(flow.reverse()));
+    EXPECT_EQ(send_packet(flow), client_port != 40000) << client_port;
+  }
 }
 
 TEST_P(StatefulNetwork, AFragmentedReplyPassesButCannotBecomeASyn) {

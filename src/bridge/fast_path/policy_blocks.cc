@@ -80,4 +80,18 @@ BlockId PolicyBlocks::allocate_block(const Owner& owner) {
 
 void PolicyBlocks::free_block(BlockId id) { get_table(id)->owner_mac = 0; }
 
+std::shared_ptr<policy::ConnectionTable> PolicyBlocks::share_table(BlockId id) {
+  std::shared_ptr<policy::ConnectionTable> table = shared_tables_[id].lock();
+  if (table == nullptr) {
+    table = {std::make_shared<std::shared_ptr<PolicyBlock>>(get_block(id)), get_table(id)};
+    shared_tables_[id] = table;
+  }
+  return table;
+}
+
+bool PolicyBlocks::is_referenced(BlockId id) const {
+  const auto table = shared_tables_.find(id);
+  return table != shared_tables_.end() && !table->second.expired();
+}
+
 }  // namespace overlay::bridge

@@ -35,19 +35,25 @@ class PolicyBlocks {
   void reserve_blocks(size_t count);
   /// Returns a block that is filled with zeros, except for its owner.
   BlockId allocate_block(const Owner& owner);
-  /// No program and no worker may be using it.
+  /// No program may be using it, and it must not be is_referenced().
   void free_block(BlockId id);
   const std::shared_ptr<PolicyBlock>& get_block(BlockId id) const { return blocks_.at(id); }
-  std::shared_ptr<policy::ConnectionTable> get_table(BlockId id) const {
-    return std::reinterpret_pointer_cast<policy::ConnectionTable>(get_block(id));
-  }
+  /// The result has a reference count of its own, so a weak pointer to it expires before the block
+  /// gets another owner.
+  std::shared_ptr<policy::ConnectionTable> share_table(BlockId id);
+  /// True while a result of share_table() exists.
+  bool is_referenced(BlockId id) const;
 
  private:
+  policy::ConnectionTable* get_table(BlockId id) const {
+    return reinterpret_cast<policy::ConnectionTable*>(get_block(id).get());
+  }
   void map_chunk(int chunk, uint32_t block_count);
 
   common::FileDescriptor chunk_map_;
   uint32_t next_chunk_index_ = 1;
   std::map<BlockId, std::shared_ptr<PolicyBlock>> blocks_;
+  std::map<BlockId, std::weak_ptr<policy::ConnectionTable>> shared_tables_;
 };
 
 }  // namespace overlay::bridge

@@ -20,6 +20,8 @@ struct PolicyBlock {
   alignas(64) uint8_t bytes[(sizeof(policy::ConnectionTable) + 4095) / 4096 * 4096];
 };
 
+static_assert(sizeof(PolicyBlock) == 531 * 4096, "the maps of release 0.5.0 have this size");
+
 /// A chunk is an array of blocks. overlayd creates them on demand, so a host without rules has
 /// none.
 inline constexpr uint32_t kMaxChunkCount = 256;
@@ -34,6 +36,20 @@ struct PolicyDirectory {
   static constexpr uint32_t kProbeCount = 16;
   /// It matches no VNI, but does not end a search.
   static constexpr uint64_t kRemovedEntry = UINT64_MAX;
+
+  /// With BlockId 0, one of these replaces the offset. It stands for a network's rules until no
+  /// packet in flight and no other map can still expect them.
+  enum Tombstone : uint8_t {
+    /// The network has no rules any more, so every frame is allowed.
+    kUnrestricted = 1,
+    /// The classifier cannot apply the network's rules.
+    kUnavailable,
+  };
+
+  OVERLAY_POLICY_STEP static bool has_rules(uint64_t entry) { return (entry >> 24 & 0xffff) != 0; }
+  OVERLAY_POLICY_STEP static bool is_unrestricted(uint64_t entry) {
+    return entry << 24 >> 24 == kUnrestricted;
+  }
 
   OVERLAY_POLICY_STEP uint64_t& get_entry(uint32_t vni, uint32_t step) {
     return entries[policy::mask_index((wire::mix_bits(vni) >> 32) + step, kEntryCount - 1)];

@@ -63,8 +63,9 @@ void PolicyPublisher::publish_network(uint32_t vni, const NetworkRules& rules, p
     set_directory_entry(vni, uint64_t{vni} << 40 | uint64_t{version.block} << 24 | version.offset);
     retire_version(vni, now);
     versions_[vni] = std::move(version);
+    tombstone_end_times_.erase(vni);
   } catch (const std::runtime_error&) {
-    remove_network(vni, now);
+    withdraw_network(vni, now);
     throw;
   }
 }
@@ -139,15 +140,31 @@ void PolicyPublisher::retire_version(uint32_t vni, protocol::Time now) {
   }
 }
 
-void PolicyPublisher::remove_network(uint32_t vni, protocol::Time now) {
-  set_directory_entry(vni, 0);
+void PolicyPublisher::set_tombstone(uint32_t vni, PolicyDirectory::Tombstone tombstone,
+                                    protocol::Time now) {
+  for (uint32_t step = 0; step < PolicyDirectory::kProbeCount; ++step) {
+    if (uint64_t& entry = directory_->get_entry(vni, step); entry >> 40 == vni) {
+      policy::store_word(entry, uint64_t{vni} << 40 | tombstone);
+      tombstone_end_times_.try_emplace(vni, now + kTombstoneLifetime);
+      break;
+    }
+  }
   retire_version(vni, now);
+}
+
+void PolicyPublisher::remove_network(uint32_t vni, protocol::Time now) {
+  set_tombstone(vni, PolicyDirectory::kUnrestricted, now);
+}
+
+void PolicyPublisher::withdraw_network(uint32_t vni, protocol::Time now) {
+  set_tombstone(vni, PolicyDirectory::kUnavailable, now);
 }
 
 void PolicyPublisher::remove_inherited_networks(protocol::Time now) {
   for (const uint64_t entry : directory_->entries) {
-    if (entry != 0 && entry != PolicyDirectory::kRemovedEntry && !versions_.contains(entry >> 40)) {
-      set_directory_entry(entry >> 40, 0);
+    if (entry != 0 && entry != PolicyDirectory::kRemovedEntry && !versions_.contains(entry >> 40) &&
+        !tombstone_end_times_.contains(entry >> 40)) {
+      withdraw_network(entry >> 40, now);
     }
   }
   for (auto& [id, end_time] : rule_blocks_) {
@@ -156,6 +173,13 @@ void PolicyPublisher::remove_inherited_networks(protocol::Time now) {
 }
 
 void PolicyPublisher::reclaim_blocks(protocol::Time now) {
+  std::erase_if(tombstone_end_times_, [&](const auto& entry) {
+    const auto& [vni, end_time] = entry;
+    if (now >= end_time) {
+      set_directory_entry(vni, 0);
+    }
+    return now >= end_time;
+  });
   for (; !retired_versions_.empty() && now >= retired_versions_.front().replaced_at + kReuseDelay;
        retired_versions_.pop_front()) {
     collect_counts(retired_versions_.front());

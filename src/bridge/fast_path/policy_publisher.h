@@ -33,15 +33,21 @@ class PolicyPublisher {
  public:
   /// A program that has read an entry of the directory has long ended after this time.
   static constexpr protocol::Duration kReuseDelay = std::chrono::seconds(2);
+  /// By then, the ports and the receive maps have followed the same tables.
+  static constexpr protocol::Duration kTombstoneLifetime = std::chrono::seconds(10);
 
   /// An earlier process's networks stay in effect until they are replaced or removed. Throws
   /// std::runtime_error.
   PolicyPublisher(int program, PolicyBlocks& blocks);
 
-  /// Throws std::runtime_error, after it has removed the network.
+  /// Throws std::runtime_error, after withdraw_network().
   void publish_network(uint32_t vni, const NetworkRules& rules, protocol::Time now);
+  /// For a network without rules. The classifier allows all its frames at once.
   void remove_network(uint32_t vni, protocol::Time now);
-  /// Removes what this process has not published.
+  /// For any other network. The classifier denies the packets that it has already admitted, punts
+  /// later ones, and judges local frames by SteeringSlot::denied_sources.
+  void withdraw_network(uint32_t vni, protocol::Time now);
+  /// Withdraws what this process has neither published nor removed.
   void remove_inherited_networks(protocol::Time now);
   /// Frees the blocks without a network in use, and moves the networks out of nearly empty ones.
   /// Throws std::runtime_error.
@@ -63,6 +69,8 @@ class PolicyPublisher {
   Version write_version(uint32_t vni, const NetworkRules& rules);
   /// An `entry` of 0 removes the network.
   void set_directory_entry(uint32_t vni, uint64_t entry);
+  /// Does nothing if the directory lacks `vni`.
+  void set_tombstone(uint32_t vni, PolicyDirectory::Tombstone tombstone, protocol::Time now);
   void retire_version(uint32_t vni, protocol::Time now);
   PublishedNetwork& get_network(const Version& version) const;
   /// Moves the counts of `version` to `counts_`.
@@ -72,6 +80,8 @@ class PolicyPublisher {
   std::shared_ptr<PolicyDirectory> directory_;
   /// By VNI.
   std::map<uint32_t, Version> versions_;
+  /// The end of each tombstone, by VNI.
+  std::map<uint32_t, protocol::Time> tombstone_end_times_;
   /// Oldest first.
   std::deque<Version> retired_versions_;
   /// The blocks with rules, each with the time until which an earlier process's are in use.

@@ -194,8 +194,8 @@ using overlay::bridge::bpf::RuleScratch;
   return 0;
 }
 
-[[gnu::noinline]] uint32_t overlay_score_entry(uint64_t word, uint32_t priority, uint32_t now) {
-  return overlay::policy::score_replacement(word, priority, now);
+[[gnu::noinline]] uint32_t overlay_score_entry(uint64_t word, uint32_t now) {
+  return overlay::policy::score_replacement(word, now);
 }
 
 [[gnu::noinline]] int overlay_insert_entry(PolicyBlock* block, const RuleScratch* work,
@@ -204,9 +204,8 @@ using overlay::bridge::bpf::RuleScratch;
   if (block == nullptr || work == nullptr) {
     return 0;
   }
-  const auto score =
-      [](uint64_t word, uint32_t priority, Ticks time) __attribute__((always_inline)) {
-    return overlay_score_entry(word, priority, time);
+  const auto score = [](uint64_t word, Ticks time) __attribute__((always_inline)) {
+    return overlay_score_entry(word, time);
   };
   return static_cast<int>(insert_entry(*reinterpret_cast<ConnectionTable*>(block), work->key,
                                        static_cast<Phase>(phase), now, now, score));
@@ -348,6 +347,9 @@ struct SkbSteps {
         overlay_match_rules(block, work.rules_offset, &source, &destination, service);
     return {static_cast<uint16_t>(bits), policy::Reason::kByRule, bits >> 24 != 0};
   }
+  bool has_port_condition(uint32_t rule_index, uint8_t protocol) const {
+    return policy::has_port_condition({block->bytes, work.rules_offset}, rule_index, protocol);
+  }
   bool may_open_connection(policy::Service service) const {
     return overlay_may_open(block, &work, service) != 0;
   }
@@ -370,8 +372,8 @@ extern "C" {
   using namespace overlay;
   using namespace overlay::bridge::bpf;
   const uint64_t entry = find_published_network(vni);
-  if (entry == 0) {
-    return kNoRules;
+  if (!overlay::bridge::PolicyDirectory::has_rules(entry)) {
+    return overlay::bridge::PolicyDirectory::is_unrestricted(entry) ? kRulesAllow : kNoRules;
   }
   PolicyBlock* block = find_block(entry >> 24 & 0xffff);
   RuleScratch* work = find_value(rule_work_map, 0);
@@ -484,7 +486,8 @@ extern "C" {
   }
   policy::Verdict verdict = match_rules(rules, peer, vm->rules, packet.get_service());
   if (header.is_stateful != 0) {
-    const policy::PhaseSet phases = policy::get_receiver_phases(verdict.is_allowed);
+    const policy::PhaseSet phases =
+        policy::get_receiver_phases(verdict.is_allowed, verdict.rule_index == header.rule_count);
     const policy::RuleSet& reverse_rules = find_service_rules(
         rules, policy::make_service(packet.get_protocol(), packet.get_source_port()));
     bool needs_entry = true;
@@ -506,12 +509,14 @@ extern "C" {
   return 1;
 }
 
-/// Returns the network's entry in the directory, or 0.
+/// Returns the network's entry in the directory if that has rules, or 0.
 [[gnu::noinline]] uint64_t overlay_find_rules(uint32_t vni) {
-  return overlay::bridge::bpf::find_published_network(vni);
+  const uint64_t entry = overlay::bridge::bpf::find_published_network(vni);
+  return overlay::bridge::PolicyDirectory::has_rules(entry) ? entry : 0;
 }
 
-/// Returns 0 if the rules deny a decapsulated frame that an uplink's hook has admitted.
+/// Returns 0 if the rules deny a decapsulated frame that an uplink's hook has admitted, or have
+/// become unavailable since then.
 [[gnu::noinline]] int overlay_judge_admitted(__sk_buff* skb, uint32_t vni) {
   using namespace overlay::bridge::bpf;
   if (const uint64_t entry = find_published_network(vni);
@@ -520,6 +525,6 @@ extern "C" {
   }
   const Addresses addresses = load_addresses(skb);
   return overlay_judge_frame(skb, vni, addresses.source, addresses.destination,
-                             /*is_peer_local=*/0) != kRulesDeny;
+                             /*is_peer_local=*/0) == kRulesAllow;
 }
 }

@@ -233,8 +233,9 @@ void TracedFlow::select_ports() {
   } else if (schema::has_icmp_types(protocol_)) {
     const uint32_t echo_request = schema::parse_icmp_type(protocol_, "echo-request");
     receiver_.port = request_.has_icmp_type() ? request_.icmp_type() : echo_request;
-    sender_.port = receiver_.port == echo_request ? schema::parse_icmp_type(protocol_, "echo-reply")
-                                                  : receiver_.port;
+    sender_.port = policy::is_icmp_query(protocol_, receiver_.port)
+                       ? policy::get_icmp_reply_type(receiver_.port)
+                       : receiver_.port;
   }
 }
 

@@ -29,7 +29,7 @@ std::string describe_flow(const policy::DropSample& sample) {
                                    &sample.addresses.at(index * (is_ipv6 ? 16 : 4)), text.data(),
                                    text.size()));
   };
-  const uint32_t service_class = packet.service >> 16;
+  const uint32_t service_class = policy::get_service_class(packet.service);
   if (service_class >= policy::kUnknownPortClass) {
     return fmt::format(
         "{}, {}", schema::describe_flow({}, format_address(0), 0, format_address(1), 0),

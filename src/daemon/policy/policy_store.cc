@@ -81,15 +81,29 @@ void PolicyStore::follow_tables(const schema::TableUpdate& update, const TableSe
     read_network(vni, rewritten_vnis.contains(vni), tables);
   }
   update_networks(vnis);
+  if (!std::exchange(has_tables_, true)) {
+    remove_inherited_rules();
+  }
+}
+
+void PolicyStore::remove_inherited_rules() {
+  if (has_tables_ && classifier_ && classifier_->publisher) {
+    classifier_->publisher->remove_inherited_networks(get_monotonic_time());
+  }
+  cleanup_time_ = get_monotonic_time() + kRetentionTime;
 }
 
 void PolicyStore::read_network(uint32_t vni, bool may_have_new_rules, const TableSet& tables) {
   auto old_node = networks_.extract(vni);
   Network old = old_node ? std::move(old_node.mapped()) : Network();
   Network network;
+  unrestricted_vnis_.erase(vni);
   if (const auto entry = tables.get_networks().find(vni); entry != tables.get_networks().end()) {
     network.name = entry->second.name();
     network.policy = old_node && !may_have_new_rules ? old.policy : policy::Policy(entry->second);
+    if (!network.policy.has_rules()) {
+      unrestricted_vnis_.insert(vni);
+    }
   }
   for (auto entry = tables.get_vms().lower_bound({vni, 0});
        network.policy.has_rules() && entry != tables.get_vms().end() && entry->first.first == vni;
@@ -148,14 +162,11 @@ void PolicyStore::follow_classifier(int program, uint32_t map_id) {
     classifier.publisher.emplace(program, classifier.blocks);
   }
   update_networks(list_vnis());
-  if (classifier_) {
-    classifier_->publisher->remove_inherited_networks(get_monotonic_time());
-  }
-  cleanup_time_ = get_monotonic_time() + kRetentionTime;
+  remove_inherited_rules();
 }
 
 std::set<uint32_t> PolicyStore::list_vnis() const {
-  std::set<uint32_t> vnis;
+  std::set<uint32_t> vnis = unrestricted_vnis_;
   for (const auto& [vni, network] : networks_) {
     vnis.insert(vni);
   }
@@ -226,7 +237,7 @@ PolicyStore::Table PolicyStore::open_table(
   if (block == 0 && classifier_ && classifier_->publisher) {
     block = classifier_->blocks.allocate_block(owner);
   }
-  return block != 0 ? Table{classifier_->blocks.get_table(block), block} : vm.table;
+  return block != 0 ? Table{classifier_->blocks.share_table(block), block} : vm.table;
 }
 
 void PolicyStore::update_tracking_states(uint32_t vni) {
@@ -280,8 +291,10 @@ void PolicyStore::publish_network(uint32_t vni) {
   }
   if (!rules.vms.empty() && has_all_tables) {
     classifier_->publisher->publish_network(vni, rules, get_monotonic_time());
-  } else {
+  } else if (unrestricted_vnis_.contains(vni)) {
     classifier_->publisher->remove_network(vni, get_monotonic_time());
+  } else {
+    classifier_->publisher->withdraw_network(vni, get_monotonic_time());
   }
 }
 
@@ -326,7 +339,13 @@ void PolicyStore::remove_unused_storage() {
   }
   if (classifier_ && classifier_->publisher) {
     for (const auto& [id, owner] : classifier_->blocks.list_owners()) {
-      if (owner != PolicyBlocks::kRulesOwner && !blocks.contains(id)) {
+      if (owner == PolicyBlocks::kRulesOwner || blocks.contains(id)) {
+        continue;
+      }
+      if (classifier_->blocks.is_referenced(id)) {
+        // A worker still has the table.
+        cleanup_time_ = std::min(cleanup_time_, get_monotonic_time() + kRetentionTime);
+      } else {
         classifier_->blocks.free_block(id);
       }
     }

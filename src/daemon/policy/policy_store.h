@@ -82,6 +82,8 @@ class PolicyStore {
 
   void read_network(uint32_t vni, bool may_have_new_rules, const TableSet& tables);
   void find_classifier();
+  /// An earlier process's rules stay in effect until this one has tables and a publisher.
+  void remove_inherited_rules();
   /// Gives the VMs of those networks their tables, and the classifier their rules.
   void update_networks(const std::set<uint32_t>& vnis);
   std::set<uint32_t> list_vnis() const;
@@ -105,6 +107,9 @@ class PolicyStore {
   datapath::ConnectionTables& registry_;
   WorkerCalls workers_;
   std::map<uint32_t, Network> networks_;
+  /// The networks of the tables that have no rules.
+  std::set<uint32_t> unrestricted_vnis_;
+  bool has_tables_ = false;
   /// The tables of the VMs that have left, oldest first, each with the end of its retention.
   std::deque<std::pair<protocol::Time, Table>> retired_tables_;
   std::optional<Classifier> classifier_;

@@ -3,16 +3,29 @@
 #include "policy/connection_table.h"
 
 namespace overlay::datapath {
+namespace {
+
+/// Null if `reference` has expired, or if its table has another owner than `vm`.
+ConnectionTables::Pointer lock_table(const std::weak_ptr<policy::ConnectionTable>& reference,
+                                     VmKey vm) {
+  const ConnectionTables::Pointer table = reference.lock();
+  return table != nullptr && policy::load_word(table->owner_mac) == vm.mac &&
+                 table->owner_vni == vm.vni
+             ? table
+             : nullptr;
+}
+
+}  // namespace
 
 ConnectionTables::Pointer ConnectionTables::find(VmKey vm) const {
   const std::lock_guard lock(mutex_);
   const auto entry = tables_.find(vm);
-  return entry != tables_.end() ? entry->second.lock() : nullptr;
+  return entry != tables_.end() ? lock_table(entry->second, vm) : nullptr;
 }
 
 ConnectionTables::Pointer ConnectionTables::find_or_allocate(VmKey vm) {
   const std::lock_guard lock(mutex_);
-  Pointer table = tables_[vm].lock();
+  Pointer table = lock_table(tables_[vm], vm);
   if (table == nullptr) {
     // With make_shared(), the weak pointer would keep the memory.
     table = std::make_unique<policy::ConnectionTable>();
@@ -27,6 +40,8 @@ void ConnectionTables::set_table(VmKey vm, const Pointer& table) {
 }
 
 void ConnectionTables::store_table(VmKey vm, const Pointer& table) {
+  table->owner_vni = vm.vni;
+  policy::store_word(table->owner_mac, vm.mac);
   tables_[vm] = table;
   std::erase_if(tables_, [](const auto& entry) { return entry.second.expired(); });
 }
