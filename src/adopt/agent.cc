@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
@@ -38,6 +39,15 @@ void set_revisions(schema::HostStatus& status, uint64_t revision) {
   status.set_applied_revision(revision);
   status.set_saved_revision(revision);
   status.set_settled_revision(revision);
+}
+
+/// Includes the loopback address, because an empty list is that of release 0.5.0, and is accepted.
+std::vector<uint32_t> list_machine_addresses() {
+  std::vector<uint32_t> addresses = {INADDR_LOOPBACK};
+  for (const Link& link : Netlink().list_links()) {
+    std::ranges::copy(link.addresses, std::back_inserter(addresses));
+  }
+  return addresses;
 }
 
 /// Returns if another attempt or replica may succeed.
@@ -77,6 +87,7 @@ Agent::Agent(std::string host_name, daemon::ControllerConfig controller, SyncOpt
       mode_(mode),
       incarnation_(std::random_device()()),
       announced_vnis_(list_device_vnis()),
+      machine_addresses_(list_machine_addresses()),
       event_descriptor_(
           common::check_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an eventfd")),
       client_(controller_, make_hello(),
@@ -107,6 +118,7 @@ schema::Hello Agent::make_hello() {
   for (const uint32_t vni : announced_vnis_) {
     hello.add_networks()->set_vni(vni);
   }
+  hello.mutable_machine_addresses()->Assign(machine_addresses_.begin(), machine_addresses_.end());
   hello.set_can_resume(true);
   tables_.add_held_ports(hello);
   for (const auto& [vni, network] : tables_.get_networks()) {
@@ -150,6 +162,11 @@ bool Agent::apply_events() {
     if (const auto* status = std::get_if<grpc::Status>(&event)) {
       are_tables_current_ = is_stream_stale_ = false;
       close_status_ = *status;
+      // After a boot, the host's address can appear later than the agent.
+      if (status->error_code() == grpc::FAILED_PRECONDITION) {
+        machine_addresses_ = list_machine_addresses();
+        client_.set_hello(make_hello());
+      }
       if (port_watch_) {
         port_watch_->on_stream_closed();
       }
@@ -290,6 +307,9 @@ void Agent::run_once(Clock::duration timeout) {
 void Agent::send_status(bool is_forced) {
   schema::HostMessage message;
   schema::HostStatus& status = *message.mutable_status() = status_;
+  if (runner_) {
+    status.set_is_adopted(runner_->is_adopted());
+  }
   if (const std::string error = runner_ ? runner_->get_error() : ""; !error.empty()) {
     status.set_error(error);
   } else if (status.error().empty() && !port_error_.empty()) {
@@ -304,6 +324,9 @@ void Agent::send_status(bool is_forced) {
 }
 
 bool Agent::update_entries() {
+  if (runner_) {
+    runner_->refresh_owner();
+  }
   try {
     // This check spares an adopted host the view of its tables.
     const std::optional<SyncResult> result = is_daemon_owner() ? std::nullopt : apply_tables();

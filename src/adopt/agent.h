@@ -79,6 +79,8 @@ class Agent {
   std::set<uint32_t> known_vnis_;
   /// The VNIs of the VXLAN devices, as the Hello lists them.
   std::set<uint32_t> announced_vnis_;
+  /// As the Hello lists them.
+  std::vector<uint32_t> machine_addresses_;
   /// The addresses of the moving VMs, whose entries are checked as soon as they change.
   std::set<uint64_t> watched_macs_;
   uint64_t history_id_ = 0;

@@ -153,15 +153,16 @@ void PortReporter::add_port(const VmKey& key, const DiscoveredPort& found, const
 }
 
 void PortReporter::mark_port(Netlink& netlink, std::span<const Link> links,
-                             const DiscoveredPort& found) {
+                             const DiscoveredPort& found, bool accepts_tags) {
   const Link& link = *found.link;
   const bool needs_address = found.is_assigned && bridge::get_port_address(found.mac) != link.mac;
   try {
     // With invalid tags, the VM keeps its entry and the port its mark.
     if (found.domain == nullptr || found.domain->tags) {
-      write_port_mark(netlink, link, bridge::PortMark::kTagHash,
-                      bridge::make_tag_mark(bridge::hash_domain_tags(make_port(0, found)),
-                                            bridge::get_carrier_id(links, link)));
+      write_port_mark(
+          netlink, link, bridge::PortMark::kTagHash,
+          bridge::make_tag_mark(bridge::hash_domain_tags(make_port(0, found), accepts_tags),
+                                bridge::get_carrier_id(links, link)));
     }
     write_port_mark(netlink, link, bridge::PortMark::kGuestAddress, needs_address ? found.mac : 0);
   } catch (const std::runtime_error& error) {
@@ -204,7 +205,9 @@ PortReporter::Ports PortReporter::read_ports(const daemon::TableSet& tables,
       return !link.has_carrier || bridge::is_ethernet_tunnel(link);
     });
     for (const DiscoveredPort& found : discover_ports(network, known_vms[network.vni], evidence)) {
-      mark_port(netlink, links, found);
+      const auto entry = tables.get_networks().find(network.vni);
+      mark_port(netlink, links, found,
+                entry != tables.get_networks().end() && entry->second.accepts_libvirt_tags());
       if (found.mac != 0) {
         const VmKey key(network.vni, found.mac);
         const bool is_known = known_vms[network.vni].contains(found.mac);

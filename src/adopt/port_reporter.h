@@ -42,7 +42,8 @@ class PortReporter {
 
   void read_classifier(HostEvidence& evidence);
   /// See bridge/port_marks.h.
-  void mark_port(Netlink& netlink, std::span<const Link> links, const DiscoveredPort& found);
+  void mark_port(Netlink& netlink, std::span<const Link> links, const DiscoveredPort& found,
+                 bool accepts_tags);
   Ports read_ports(const daemon::TableSet& tables, const schema::Host& host);
   /// `vm` is null unless the tables have it on this host.
   void add_port(const VmKey& key, const DiscoveredPort& found, const schema::Vm* vm,

@@ -20,10 +20,10 @@ std::string make_name(const Link& port, PortMark mark, uint64_t value) {
   return fmt::format("{}{:012x}-{}", get_prefix(mark), value, port.ifindex);
 }
 
-uint64_t hash_tags(std::span<const uint32_t> values,
+uint64_t hash_tags(const google::protobuf::RepeatedField<uint32_t>& values,
                    const google::protobuf::RepeatedPtrField<std::string>& names) {
   const std::string text = fmt::format("{} {}", fmt::join(values, ","), fmt::join(names, ","));
-  return values.empty() && names.empty() ? 0 : XXH64(text.data(), text.size(), 0) | 1;
+  return XXH64(text.data(), text.size(), 0) | 1;
 }
 
 }  // namespace
@@ -67,18 +67,24 @@ uint64_t make_tag_mark(uint64_t tag_hash, uint32_t carrier_id) {
   return tag_hash != 0 ? XXH64(&tag_hash, sizeof tag_hash, carrier_id) | 1 : 0;
 }
 
-uint64_t hash_domain_tags(const schema::ReportedPort& port) {
-  return hash_tags({port.tags().data(), static_cast<size_t>(port.tags_size())}, port.tag_names());
+uint64_t hash_domain_tags(const schema::ReportedPort& port, bool is_accepted_by_network) {
+  return port.has_domain() &&
+                 (is_accepted_by_network || !port.tags().empty() || !port.tag_names().empty())
+             ? hash_tags(port.tags(), port.tag_names())
+             : 0;
 }
 
 uint64_t hash_domain_tags(const schema::Vm& vm, const schema::Network& network) {
-  if (!vm.is_reported() || !network.accepts_libvirt_tags() ||
-      std::ranges::equal(vm.tags(), network.default_tags())) {
+  if (!vm.is_reported() || !network.accepts_libvirt_tags()) {
     return 0;
+  }
+  if (std::ranges::equal(vm.tags(), network.default_tags())) {
+    return vm.has_domain_tags() ? hash_tags(vm.domain_tags().values(), vm.domain_tags().names())
+                                : 0;
   }
   // The values of the names follow the numeric tags.
   const int numeric_count = std::max(vm.tags_size() - vm.reported_tag_names_size(), 0);
-  return hash_tags({vm.tags().data(), static_cast<size_t>(numeric_count)}, vm.reported_tag_names());
+  return hash_tags({vm.tags().begin(), vm.tags().begin() + numeric_count}, vm.reported_tag_names());
 }
 
 uint64_t make_placeholder_address(const Link& port) {

@@ -2,12 +2,12 @@
 // alternative name of the port, so it needs no controller and ends with the device:
 //
 //   overlay-guest-MAC-IFINDEX   The guest's address, if the port's own does not show it.
-//   overlay-tags-HASH-IFINDEX   The tags of the guest's libvirt domain, if it has any, and the
-//                               port's carrier ID.
+//   overlay-tags-HASH-IFINDEX   The tags of the guest's libvirt domain, and the port's carrier ID.
+//                               A domain without tags has it only in a network that accepts them.
 //
 // A VM's entry outlives its domain until the host's report reaches a controller, and the next
-// domain may have the same address. overlayd therefore gives an entry with a domain's tags only to
-// a port with the mark of those tags.
+// domain may have the same address. overlayd therefore gives the entry of a domain only to a port
+// with the mark of that domain's tags.
 #pragma once
 
 #include <span>
@@ -35,9 +35,9 @@ uint32_t get_carrier_id(std::span<const Link> links, const Link& port);
 /// Returns the value of PortMark::kTagHash for a result of hash_domain_tags(), or 0 if that is 0.
 uint64_t make_tag_mark(uint64_t tag_hash, uint32_t carrier_id);
 
-/// Returns 0 if `port` has no tags.
-uint64_t hash_domain_tags(const schema::ReportedPort& port);
-/// Returns 0 unless `vm` has tags that not every reported VM of `network` would get.
+/// Returns 0 if `port` needs no mark.
+uint64_t hash_domain_tags(const schema::ReportedPort& port, bool is_accepted_by_network);
+/// Returns 0 unless the tags of `vm` depend on its domain.
 uint64_t hash_domain_tags(const schema::Vm& vm, const schema::Network& network);
 
 /// Stands for the address of a guest that has sent no frame, so that the guest gets its network's

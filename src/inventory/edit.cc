@@ -58,6 +58,7 @@ bool has_same_settings(const schema::Vm& current, schema::Vm added) {
   copy_placement({}, settings);
   copy_placement({}, added);
   added.set_id(current.id());
+  added.set_guest_id(current.guest_id());
   return has_same_host && is_equal(settings, added);
 }
 
@@ -127,6 +128,7 @@ class ChangePlanner {
     forces_moves_ = edit.forces_moves();
     plan_edit(edit);
     update_reported_tags();
+    follow_network_tags();
     const Inventory empty_inventory;
     spread_vxlan_port(is_recovery_ ? empty_inventory : inventory_, change_);
     if (is_recovery_) {
@@ -303,6 +305,42 @@ class ChangePlanner {
     }
   }
 
+  /// The reported VMs follow the tag settings of their network in the same change.
+  void follow_network_tags() {
+    if (is_recovery_) {
+      return;
+    }
+    absl::flat_hash_map<std::string, schema::Vm*> planned_vms;
+    std::optional<TagNames> names;
+    for (const schema::Network& network : change_.networks()) {
+      const NetworkEntry* current = inventory_.find_network(network.vni());
+      if (current == nullptr ||
+          (current->network.accepts_libvirt_tags() == network.accepts_libvirt_tags() &&
+           std::ranges::equal(current->network.default_tags(), network.default_tags()))) {
+        continue;
+      }
+      if (!names) {
+        names.emplace(inventory_.get_tag_names()).apply_change(change_);
+        for (const std::string& name : change_.removed_vms()) {
+          planned_vms[name] = nullptr;
+        }
+        for (schema::Vm& vm : *change_.mutable_vms()) {
+          planned_vms[vm.name()] = &vm;
+        }
+      }
+      for (const auto& [mac, vm] : current->vms_by_mac) {
+        if (const auto planned = planned_vms.find(vm->name()); planned == planned_vms.end()) {
+          if (vm->is_reported()) {
+            write_vm(apply_network_tags(*vm, current->network, network, *names));
+          }
+        } else if (schema::Vm* written = planned->second;
+                   written != nullptr && written->is_reported()) {
+          *written = apply_network_tags(*written, current->network, network, *names);
+        }
+      }
+    }
+  }
+
   schema::Host fill_vxlan_port(schema::Host host) const {
     if (host.vxlan_port() == 0) {
       host.set_vxlan_port(get_vxlan_port(inventory_));
@@ -349,6 +387,10 @@ class ChangePlanner {
   void write_vm(schema::Vm vm) {
     if (!vm.is_reported() || vm.reported_tag_names_size() > vm.tags_size()) {
       vm.clear_reported_tag_names();
+    }
+    if (!vm.is_reported()) {
+      vm.clear_domain_tags();
+      vm.clear_has_chosen_address();
     }
     const schema::Vm* current = inventory_.find_vm(vm.name());
     if (is_recovery_ || current == nullptr || !is_equal(*current, vm)) {
@@ -403,6 +445,25 @@ class ChangePlanner {
     for (const schema::VmSpec& vm_spec : spec.vms()) {
       write_vm_spec(vm_spec);
     }
+    if (is_replacement_ && !is_recovery_) {
+      discard_empty_reported_networks();
+    }
+  }
+
+  /// An export can list a reported network that has since been removed with its last VM.
+  void discard_empty_reported_networks() {
+    absl::flat_hash_set<uint32_t> used_vnis;
+    for (const schema::Vm& vm : change_.vms()) {
+      used_vnis.insert(vm.vni());
+    }
+    auto& networks = *change_.mutable_networks();
+    networks.erase(std::remove_if(networks.begin(), networks.end(),
+                                  [&](const schema::Network& network) {
+                                    return network.is_reported() &&
+                                           inventory_.find_network(network.vni()) == nullptr &&
+                                           !used_vnis.contains(network.vni());
+                                  }),
+                   networks.end());
   }
 
   /// True if this replacement leaves the reported VMs of the host `name` to its reports.
@@ -767,7 +828,7 @@ class ChangePlanner {
       remaining.erase(std::remove_if(remaining.begin(), remaining.end(), is_removed),
                       remaining.end());
       if (remaining.empty()) {
-        change_.add_removed_vms(name);
+        evict_vm(vm, addresses);
       } else if (loses_port || std::ranges::any_of(vm.former_host_addresses(), is_removed)) {
         schema::Vm& kept = *change_.add_vms() = vm;
         erase_former_hosts(kept, is_removed);
@@ -778,6 +839,44 @@ class ChangePlanner {
         }
       }
     }
+  }
+
+  /// The cloud may restart the guest of `vm` on any host, where it must get the operator's settings
+  /// and not those of a reported VM. Such an entry therefore stays, as that of a stopped VM.
+  void evict_vm(const schema::Vm& vm, const AddressSet& evicted_addresses) {
+    const NetworkEntry& network = *inventory_.find_network(vm.vni());
+    const HostEntry* host = nullptr;
+    if (!vm.is_reported() && follows_port(inventory_, vm) &&
+        has_operator_settings(vm, network.network)) {
+      host = select_reporting_host(network, evicted_addresses);
+    }
+    if (host == nullptr) {
+      return change_.add_removed_vms(vm.name());
+    }
+    schema::Vm& kept = *change_.add_vms() = vm;
+    copy_placement({}, kept);
+    kept.set_host_address(host->host.address());
+    kept.set_version(revision_);
+    kept.set_run_version(revision_);
+    kept.set_port_state(schema::PORT_STATE_ABSENT);
+    // On `host`, the name may be that of another guest's port.
+    kept.clear_interface();
+  }
+
+  /// Prefers a member of `network`, and then a managed host. Returns null if no host reports.
+  const HostEntry* select_reporting_host(const NetworkEntry& network,
+                                         const AddressSet& excluded_addresses) const {
+    const auto get_rank = [&](const HostEntry& entry) {
+      return std::pair(network.port_counts.contains(entry.host.address()), !entry.host.unmanaged());
+    };
+    const HostEntry* selected = nullptr;
+    for (const auto& [name, entry] : inventory_.get_hosts()) {
+      if (entry.host.reports_ports() && !excluded_addresses.contains(entry.host.address()) &&
+          (selected == nullptr || get_rank(entry) > get_rank(*selected))) {
+        selected = &entry;
+      }
+    }
+    return selected;
   }
 
   void remove_network(const InventoryEdit::RemoveNetwork& removal) {

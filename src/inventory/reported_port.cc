@@ -4,26 +4,24 @@
 
 #include <algorithm>
 
-#include "inventory/inventory.h"
+#include "inventory/reported_entries.h"
+#include "inventory/validation.h"
+#include "wire/format.h"
 
 namespace overlay::inventory {
 namespace {
 
-/// The values of the port's tag names follow its numeric tags. Only a controller knows them, so
-/// they are kept while the names are the same, and are otherwise 0.
-void set_reported_tags(const schema::Network& network, const schema::ReportedPort& port,
-                       schema::Vm& vm) {
-  if (!network.accepts_libvirt_tags() || (port.tags().empty() && port.tag_names().empty())) {
-    *vm.mutable_tags() = network.default_tags();
-    return vm.clear_reported_tag_names();
-  }
-  auto tags = port.tags();
-  if (std::ranges::equal(vm.reported_tag_names(), port.tag_names())) {
-    tags.Add(vm.tags().end() - port.tag_names_size(), vm.tags().end());
-  }
-  tags.Resize(port.tags_size() + port.tag_names_size(), 0);
-  *vm.mutable_tags() = std::move(tags);
-  *vm.mutable_reported_tag_names() = port.tag_names();
+schema::DomainTags get_domain_tags(const schema::ReportedPort& port) {
+  schema::DomainTags tags;
+  *tags.mutable_values() = port.tags();
+  *tags.mutable_names() = port.tag_names();
+  return tags;
+}
+
+/// A network that ignores a domain's tags does not validate them, and the entry must stay small.
+bool fits_entry(const schema::DomainTags& tags) {
+  return std::cmp_less_equal(tags.values_size() + tags.names_size(), wire::kMaxTagCount) &&
+         std::ranges::all_of(tags.names(), is_valid_tag_name);
 }
 
 }  // namespace
@@ -72,7 +70,15 @@ schema::Vm apply_reported_port(schema::Vm vm, const schema::Network& network,
     vm.set_interface(port.interface());
   }
   if (vm.is_reported()) {
-    set_reported_tags(network, port, vm);
+    const schema::DomainTags tags = get_domain_tags(port);
+    set_reported_tags(network, tags, vm);
+    vm.clear_domain_tags();
+    if (port.has_domain()) {
+      *vm.mutable_domain_tags() = fits_entry(tags) ? tags : schema::DomainTags();
+    }
+    if (std::cmp_greater_equal(port.guest_mtu(), kMinGuestMtu)) {
+      vm.set_guest_mtu(port.guest_mtu());
+    }
     // A port can be reported before its domain. Only a stateful network needs a change for that.
     if (port.guest_id() != 0 && (vm.guest_id() != 0 || network.stateful())) {
       vm.set_guest_id(port.guest_id());

@@ -16,7 +16,7 @@ schema::Vm make_reported_vm(const schema::ReportedPort& port);
 std::string find_identity_problem(const schema::Vm& vm, uint32_t address,
                                   const schema::ReportedPort& port);
 
-/// Returns `vm` with the state, the interface and the tags that follow from its `port`.
+/// Returns `vm` with the state, the interface, the MTU and the tags that follow from its `port`.
 /// resolve_reported_tags() completes the tags.
 schema::Vm apply_reported_port(schema::Vm vm, const schema::Network& network,
                                const schema::ReportedPort& port);

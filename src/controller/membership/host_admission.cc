@@ -93,12 +93,19 @@ void record_refused_version(const schema::Hello& hello, Decision& decision) {
 }
 
 grpc::Status decide_agent_join(const schema::Hello& hello, const Decision& decision) {
-  const bool is_listed = decision.state.inventory.find_host(hello.host_name()) != nullptr;
+  const inventory::HostEntry* entry = decision.state.inventory.find_host(hello.host_name());
+  const bool is_listed = entry != nullptr;
   // A long-running agent waits for its tables instead.
   if (decision.lost_revision != 0 &&
       (!is_listed || hello.agent_mode() == schema::AGENT_MODE_SINGLE_RUN)) {
     return {grpc::FAILED_PRECONDITION,
             "the store was restored and its inventory is older than the hosts' tables"};
+  }
+  if (is_listed && !hello.machine_addresses().empty() &&
+      std::ranges::count(hello.machine_addresses(), entry->host.address()) == 0) {
+    return {grpc::FAILED_PRECONDITION,
+            fmt::format("no device of this machine has the address {} of host '{}'",
+                        common::format_ipv4(entry->host.address()), hello.host_name())};
   }
   return is_listed ? grpc::Status::OK
                    : grpc::Status(grpc::NOT_FOUND,
