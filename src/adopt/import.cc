@@ -10,6 +10,7 @@
 #include "adopt/incus_instances.h"
 #include "adopt/port_discovery.h"
 #include "adopt/proxmox_guests.h"
+#include "adopt/ruleset_reader_check.h"
 #include "adopt/underlay_check.h"
 #include "common/address.h"
 #include "common/toml_reader.h"
@@ -170,6 +171,7 @@ void import_host(const ImportOptions& options, std::span<const Link> links,
       throw InputError(fmt::format("--mac {}: no such device", given.first));
     }
   }
+  check_ruleset_readers();
   const schema::Host machine = describe_host(options, links, networks);
   schema::Host& host = find_or_add_entry(
       *inventory.mutable_hosts(), [&](auto& entry) { return entry.name() == options.host_name; });

@@ -7,6 +7,7 @@
 
 #include "adopt/preconditions.h"
 #include "adopt/refusal_error.h"
+#include "adopt/ruleset_reader_check.h"
 #include "adopt/subprocess.h"
 #include "adopt/vxlan_port.h"
 #include "common/address.h"
@@ -111,6 +112,7 @@ void join_fleet(const JoinOptions& options) {
   const api::JoinToken token =
       ctl::parse_token(options.token == "-" ? common::read_file("/dev/stdin") : options.token);
   const auto credentials = load_token_credentials(token);
+  check_ruleset_readers();
   api::JoinRequest request;
   *request.mutable_host() = describe_machine(options);
   const fs::path directory = options.config_file.parent_path() / "host";
