@@ -39,6 +39,7 @@ class ReceiveQueue : public Virtqueue {
 
   /// A frame that needs more than kMaxShortChainLength descriptors pauses the queue and kicks it.
   /// Call this for each kick. It needs no lock.
+  bool is_paused() const { return is_paused_.load(std::memory_order_relaxed); }
   void resume_after_long_chain() { is_paused_.store(false, std::memory_order_relaxed); }
 
  private:

@@ -101,8 +101,11 @@ size_t ReceiveQueues::spread_frames(std::span<const wire::Bytes> frames) {
       entries_[index].queue->prefetch_buffers(frame_counts[index]);
     }
   }
+  // A long chain pauses the whole device, or else a batch could take one on every queue.
+  bool is_paused = std::ranges::any_of(
+      entries_, [](const Entry& entry) { return entry.queue && entry.queue->is_paused(); });
   size_t sent_count = 0;
-  for (size_t end = 0; sent_count == end && end < frames.size();) {
+  for (size_t end = 0; !is_paused && sent_count == end && end < frames.size();) {
     const uint8_t queue_index = queue_indexes[end];
     while (end < frames.size() && queue_indexes[end] == queue_index) {
       ++end;
@@ -111,6 +114,7 @@ size_t ReceiveQueues::spread_frames(std::span<const wire::Bytes> frames) {
     if (ReceiveQueue* queue = entries_[queue_index].queue.get()) {
       sent_count += queue->send_frames(frames.subspan(sent_count, end - sent_count));
       full_queue_index_ = queue_index;
+      is_paused = queue->is_paused();
     }
   }
   return sent_count;
