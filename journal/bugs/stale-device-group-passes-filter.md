@@ -10,6 +10,6 @@ Status: fixed. Severity 1. Found by an independent tester.
 
 **Fix:** it resets that group on every device.
 
-**What remains:** a hand-back by release 0.4.0, or beside a paused device keeper, leaves the group on all ports. One that then leaves its bridge before the next take-over has the same effect.
+A hand-back by release 0.4.0, or beside a paused device keeper, leaves the group on all ports. So a take-over also resets it, on every device that is not about to get the programs.
 
 **Test:** `test_port_that_was_off_its_bridge_at_a_hand_back_is_blocked_like_a_new_one`.

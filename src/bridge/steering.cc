@@ -10,6 +10,7 @@
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <set>
 
 #include "bridge/attachment_group.h"
 #include "bridge/bpf_object.h"
@@ -66,6 +67,22 @@ Programs load_programs(std::initializer_list<int> attached_programs) {
           object.open_program(std::string(kEgressSite.program_name))};
 }
 
+/// The bridge filter takes the attachment group as proof of the programs, and a hand-back can have
+/// left it. The ports of a bridge with a VXLAN device are about to get the programs.
+void reset_stale_groups(std::span<const Link> links) {
+  std::set<int> tunnel_bridges;
+  for (const Link& link : links) {
+    if (link.vxlan && link.master_ifindex != 0) {
+      tunnel_bridges.insert(link.master_ifindex);
+    }
+  }
+  for (const Link& link : links) {
+    if (!tunnel_bridges.contains(link.master_ifindex)) {
+      leave_attachment_group(link.ifindex);
+    }
+  }
+}
+
 }  // namespace
 
 Steering::Steering(common::FileDescriptor ingress_program, common::FileDescriptor egress_program)
@@ -108,7 +125,9 @@ Steering Steering::install_classifier(Netlink& netlink, const Settings& settings
   // overlayd outlives a hand-back, so the phases must not repeat those of the last classifier.
   steering.state_->peer_change_count = static_cast<uint32_t>(
       std::chrono::steady_clock::now().time_since_epoch() / std::chrono::milliseconds(1));
-  steering.restore_segmenter(netlink, netlink.list_links());
+  const std::vector<Link> links = netlink.list_links();
+  reset_stale_groups(links);
+  steering.restore_segmenter(netlink, links);
   return steering;
 }
 

@@ -137,7 +137,10 @@ def test_empty_ip6tables_legacy_table_keeps_the_bypass(fleet):
     assert poll_until(lambda: is_on_bypass(hosts[0]), 5), hosts[0].get_status()["ports"]
 
 
-def test_new_port_with_a_reused_ifindex_is_blocked_while_overlayd_is_down(fleet):
+@pytest.mark.parametrize("group", [0, pytest.param(7, marks=pytest.mark.xfail(
+    reason="a port in an operator's group is known only by its ifindex", strict=True,
+    raises=AssertionError))])
+def test_new_port_with_a_reused_ifindex_is_blocked_while_overlayd_is_down(fleet, group):
     [host] = fleet.create_hosts(1)
     sender, receiver, deleted = (LinuxGuest(host) for _ in range(3))
     fleet.apply_inventory()
@@ -146,7 +149,7 @@ def test_new_port_with_a_reused_ifindex_is_blocked_while_overlayd_is_down(fleet)
     host.stop_daemon()
     deleted.delete_guest()
     successor = Namespace(fleet, "successor")
-    host.run_shell(f"ip link add vnet9 index {ifindex} master br100 up type veth "
+    host.run_shell(f"ip link add vnet9 index {ifindex} group {group} master br100 up type veth "
                    f"peer eth0 netns {successor.name}")
     successor.run_shell("ip link set eth0 up")
     wait_until(lambda: "state forwarding" in host.run_shell("ip -details link show vnet9"),
@@ -171,7 +174,8 @@ def test_new_port_with_a_reused_ifindex_is_blocked_while_overlayd_is_down(fleet)
     assert "group 20310" not in host.run_shell("ip link show")
 
 
-def test_port_that_was_off_its_bridge_at_a_hand_back_is_blocked_like_a_new_one(fleet):
+@pytest.mark.parametrize("keeps_group", [False, True])
+def test_port_that_was_off_its_bridge_at_a_hand_back_is_blocked_like_a_new_one(fleet, keeps_group):
     [host] = fleet.create_hosts(1)
     sender, receiver, other_tenant = TapGuest(host), TapGuest(host), TapGuest(host, vni=200)
     fleet.apply_inventory()
@@ -179,6 +183,9 @@ def test_port_that_was_off_its_bridge_at_a_hand_back_is_blocked_like_a_new_one(f
     host.stop_daemon()
     host.run_shell(f"ip link set {other_tenant.port} nomaster")
     host.hand_back()
+    if keeps_group:
+        # As after a hand-back by release 0.4.0, or beside a paused device keeper.
+        host.run_shell(f"ip link set {other_tenant.port} group 20310")
     fleet.run_overlayctl("vm", "remove", other_tenant.name)
     host.take_over()
     host.stop_daemon()
