@@ -74,7 +74,8 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
   std::unordered_map<std::string, NetworkView*> network_by_name;
   for (const schema::Network& network : inventory.networks()) {
     network_by_name[network.name()] = &view.networks_by_vni[network.vni()];
-    view.networks_by_vni[network.vni()].has_tag_rules = schema::has_denials(network);
+    view.networks_by_vni[network.vni()].has_tag_rules =
+        schema::has_denials(network) && !network.audit();
   }
   for (const schema::VmSpec& spec : inventory.vms()) {
     NetworkView& network = *network_by_name.at(spec.network());

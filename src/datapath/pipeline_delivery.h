@@ -33,9 +33,9 @@ inline bool always_carries_tags(const Network& network, wire::Format format) {
   return wire::kFormatInfo[format].tag_option_header_size != 0 && !network.may_omit_tags;
 }
 
-/// SenderTags::possible_senders for `packet`, which has neither an alias nor a tag option, and is
-/// from `mac`.
-std::vector<policy::Tags> match_possible_senders(const Network& network,
+/// SenderTags::possible_senders for `packet`, which is from `mac` and has no alias. Its tag
+/// `option` may be empty.
+std::vector<policy::Tags> match_possible_senders(const Network& network, wire::Bytes option,
                                                  const InboundPacket& packet, wire::MacAddress mac);
 
 inline void Pipeline::check_stalled_uplink() {

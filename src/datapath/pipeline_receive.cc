@@ -344,10 +344,12 @@ bool Pipeline::handle_relay_frame(const InboundPacket& packet, const wire::Tunne
   }
   if (is_source_inferred) [[unlikely]] {
     source->network->extra_addresses.claim_address_for_host(packet.source, frame.source);
-    if (header.tags.empty() && !source->network->policy.allows_all()) {
-      possible_senders_ = match_possible_senders(*source->network, packet, frame.source);
+    if (!source->network->policy.allows_all()) {
+      possible_senders_ =
+          match_possible_senders(*source->network, header.tags, packet, frame.source);
       tags.sender.possible_senders = possible_senders_;
-      if (!source->network->extra_addresses.is_listed(frame.source) &&
+      if (header.tags.empty() && source->network->policy.is_enforced() &&
+          !source->network->extra_addresses.is_listed(frame.source) &&
           frame.source != source->key.mac && !context.is_unmanaged &&
           !always_carries_tags(*source->network, packet.format)) {
         const auto verdict = gateway_sources.check_source(*peer, {header.vni, frame.source});

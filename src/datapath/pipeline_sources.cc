@@ -4,18 +4,21 @@
 
 namespace overlay::datapath {
 
-std::vector<policy::Tags> match_possible_senders(const Network& network,
+std::vector<policy::Tags> match_possible_senders(const Network& network, wire::Bytes option,
                                                  const InboundPacket& packet,
                                                  wire::MacAddress mac) {
   std::vector<policy::Tags> tag_lists;
   bool has_untagged_sender = false;
   for (const Vm* vm : network.extra_addresses.get_candidates(mac)) {
     if (vm->placement.may_send_from(packet.source)) {
+      if (!option.empty() && agrees_with_tags(option, vm->tags)) {
+        return {vm->tags};
+      }
       tag_lists.emplace_back(vm->tags);
       has_untagged_sender |= vm->tags.empty();
     }
   }
-  if (always_carries_tags(network, packet.format)) {
+  if (option.empty() && always_carries_tags(network, packet.format)) {
     // The sender has no tags. If the tables list no such VM, they or the sender's are outdated.
     if (has_untagged_sender) {
       tag_lists.clear();
@@ -85,7 +88,7 @@ Vm* Pipeline::check_gateway_notice(Peer& peer, const InboundPacket& packet, cons
     }
     // The rules do not depend on the VM then, so a lost notice need not cost the frame.
     if (vm == network.extra_addresses.get_gateway() &&
-        (network.policy.allows_all() || !header.tags.empty())) {
+        (!network.policy.is_enforced() || !header.tags.empty())) {
       sender = vm;
     }
   }
@@ -108,7 +111,7 @@ void Pipeline::deliver_released_frame(wire::Ipv4Address sender, VmKey destinatio
       InboundPacket packet = {};
       packet.source = sender;
       packet.format = wire::kOldFormat;
-      possible_senders = match_possible_senders(*source->network, packet, validated.source);
+      possible_senders = match_possible_senders(*source->network, {}, packet, validated.source);
     }
     deliver(*source, {.sender = {.possible_senders = possible_senders}}, *destination,
             ports.copy_frame(validated));

@@ -206,6 +206,11 @@ struct ConnectionTable {
   std::array<uint64_t, kServerPortWordCount> server_ports;
   /// The kFragmented entries for which `entries` had no room: a hash of the key, and the time.
   std::array<uint64_t, kSpareDatagramCount> spare_datagrams;
+  /// The bridge port whose guest has the connections. A field is 0 while it is unknown.
+  struct Port {
+    uint32_t ifindex;
+    uint32_t carrier_id;
+  } port;
 };
 
 /// The ephemeral ports have words of their own, so that they displace no service's port.

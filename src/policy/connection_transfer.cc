@@ -1,5 +1,7 @@
 #include "policy/connection_transfer.h"
 
+#include <algorithm>
+
 #include "policy/frame_judge.h"
 
 namespace overlay::policy {
@@ -82,6 +84,15 @@ void import_connections(ConnectionTable& table, std::span<const ConnectionRecord
     while (insert_connection(table, key, phase, time, now) == InsertResult::kContended) {
     }
   }
+}
+
+void clear_connections(ConnectionTable& table) {
+  for (ConnectionEntry& entry : table.entries) {
+    store_word(entry.word, 0);
+  }
+  const auto clear_word = [](uint64_t& word) { store_word(word, 0); };
+  std::ranges::for_each(table.server_ports, clear_word);
+  std::ranges::for_each(table.spare_datagrams, clear_word);
 }
 
 uint32_t sweep_connections(ConnectionTable& table, uint64_t now_ns) {

@@ -22,6 +22,8 @@ std::vector<ConnectionRecord> export_connections(const ConnectionTable& table, u
 void import_connections(ConnectionTable& table, std::span<const ConnectionRecord> records,
                         uint64_t now_ns);
 
+void clear_connections(ConnectionTable& table);
+
 /// Frees the expired entries, and returns the number of connections that the VM has open.
 uint32_t sweep_connections(ConnectionTable& table, uint64_t now_ns);
 

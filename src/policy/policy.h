@@ -29,6 +29,8 @@ class Policy {
   bool has_rules() const { return compiled_ != nullptr; }
   /// True if no frame is denied, or would be without an audit.
   bool allows_all() const { return allows_all_; }
+  /// True if some frame can be dropped, which an audit rules out.
+  bool is_enforced() const { return !allows_all() && !is_audited(); }
   bool is_stateful() const { return has_rules() && get_header().is_stateful != 0; }
   bool is_audited() const { return has_rules() && get_header().is_audited != 0; }
   /// True if each local VM needs a ConnectionTable.

@@ -80,5 +80,41 @@ TEST_F(PolicyChange, NewRulesAndNewTagsApplyAtOnce) {
   EXPECT_EQ(count_deliveries(), 0);
 }
 
+TEST_F(PolicyChange, ATagGrantsNothingOnceEitherHostHasRevokedIt) {
+  schema::Network network;
+  network.set_default_deny(true);
+  schema::Rule& rule = *network.add_rules();
+  rule.set_allow(true);
+  rule.set_source_tag(5);
+  fleet.set_network(kVni, network);
+  const auto count_deliveries = [&](uint32_t sender_tag, uint32_t receiver_tag) {
+    for (const int host : {0, 1}) {
+      schema::TableUpdate update;
+      schema::Vm& entry = *update.add_vms();
+      entry.set_vni(kVni);
+      entry.set_mac(sender.mac);
+      entry.set_host_address(get_address(0));
+      entry.add_tags(host == 0 ? sender_tag : receiver_tag);
+      entry.add_tags(1);
+      fleet.get_engine(host).apply_tables(update);
+    }
+    // The datagram can take the shortcut of steady_packet.h.
+    Buffer datagram = PacketBuilder(64)
+                          .add_udp(1000, 2000)
+                          .add_ipv4({.protocol = wire::kProtocolUdp})
+                          .add_ethernet()
+                          .build();
+    wire::store_mac(datagram.data(), receiver.mac);
+    wire::store_mac(&datagram[6], sender.mac);
+    fleet.send_frame(sender, datagram);
+    fleet.send_frame(sender, sender.make_frame(wire::kBroadcastMac));
+    fleet.advance(1s);
+    return std::exchange(receiver.received_frames, {}).size();
+  };
+  EXPECT_EQ(count_deliveries(5, 5), 2);
+  EXPECT_EQ(count_deliveries(5, 6), 0);
+  EXPECT_EQ(count_deliveries(6, 5), 0);
+}
+
 }  // namespace
 }  // namespace overlay::testing

@@ -116,10 +116,14 @@ void PolicyStore::read_network(uint32_t vni, bool may_have_new_rules, const Tabl
         network.vms[vm.mac()] = {.id = vm.id(),
                                  .is_adopted = vm.port_type() == schema::PORT_TYPE_ADOPTED,
                                  .tags = {vm.tags().begin(), vm.tags().end()}};
+    // The recovery from a restored store gives every VM the ID 0.
     if (const auto known = old.vms.find(vm.mac());
-        known != old.vms.end() && known->second.id == vm.id() && old.name == network.name &&
-        network.policy.needs_connection_table()) {
+        known != old.vms.end() && (known->second.id == vm.id() || vm.id() == 0) &&
+        old.name == network.name && network.policy.needs_connection_table()) {
       local.table = std::exchange(known->second.table, {});
+      if (known->second.id != vm.id() && local.table.memory != nullptr) {
+        record_failure([&] { change_owner_id({vni, vm.mac(), vm.id()}, local.table); });
+      }
     }
   }
   for (auto& [mac, vm] : old.vms) {
@@ -128,6 +132,18 @@ void PolicyStore::read_network(uint32_t vni, bool may_have_new_rules, const Tabl
   if (!network.vms.empty()) {
     networks_[vni] = std::move(network);
   }
+}
+
+void PolicyStore::change_owner_id(const PolicyBlocks::Owner& owner, Table& table) {
+  table.memory->owner_id = owner.id;
+  if (!table.path.empty()) {
+    std::filesystem::rename(table.path, get_table_path(owner));
+    table.path = get_table_path(owner);
+  }
+}
+
+std::filesystem::path PolicyStore::get_table_path(const PolicyBlocks::Owner& owner) const {
+  return directory_ / fmt::format("{}-{:012x}-{:016x}", owner.vni, owner.mac, owner.id);
 }
 
 void PolicyStore::find_classifier() {
@@ -229,8 +245,7 @@ PolicyStore::Table PolicyStore::open_table(
     const PolicyBlocks::Owner& owner, const LocalVm& vm,
     const std::map<bridge::BlockId, PolicyBlocks::Owner>& block_owners) {
   if (!vm.is_adopted) {
-    const std::filesystem::path path =
-        directory_ / fmt::format("{}-{:012x}-{:016x}", owner.vni, owner.mac, owner.id);
+    const std::filesystem::path path = get_table_path(owner);
     return {.memory = map_table_file(path), .path = path};
   }
   bridge::BlockId block = find_block(block_owners, owner);
@@ -300,6 +315,8 @@ void PolicyStore::publish_network(uint32_t vni) {
 
 void PolicyStore::retire_table(Table table) {
   if (table.memory != nullptr) {
+    // If the VM returns, it does so on another port.
+    table.memory->port = {};
     retired_tables_.emplace_back(get_monotonic_time() + kRetentionTime, std::move(table));
   }
 }

@@ -81,6 +81,9 @@ class PolicyStore {
   };
 
   void read_network(uint32_t vni, bool may_have_new_rules, const TableSet& tables);
+  /// Lets the next process find `table` under the VM's new ID.
+  void change_owner_id(const bridge::PolicyBlocks::Owner& owner, Table& table);
+  std::filesystem::path get_table_path(const bridge::PolicyBlocks::Owner& owner) const;
   void find_classifier();
   /// An earlier process's rules stay in effect until this one has tables and a publisher.
   void remove_inherited_rules();

@@ -32,21 +32,24 @@ void replace_policy(EnforcedNetwork& network, const policy::Policy& policy) {
                                                           const Vm& source, const SenderTags& tags,
                                                           wire::Bytes frame,
                                                           const policy::Packet& packet) {
-  policy::Verdict verdict;
+  const policy::Tags source_tags = source.tags;
+  const std::span<const policy::Tags> senders =
+      tags.possible_senders.empty() ? std::span(&source_tags, 1) : tags.possible_senders;
+  const size_t list_count = senders.size() + (agrees_with_tags(tags.option, senders[0]) ? 0 : 1);
   for (size_t index = 0;; ++index) {
     policy::EndpointRules sender = policy.get_header().untagged_rules;
-    if (tags.option.empty()) {
-      for (const uint32_t tag : tags.possible_senders.empty() ? policy::Tags(source.tags)
-                                                              : tags.possible_senders[index]) {
+    if (index < senders.size()) {
+      for (const uint32_t tag : senders[index]) {
         add_tag_rules(steps.rules, tag, sender);
       }
+    } else {
+      for (size_t offset = 0; offset + sizeof(uint32_t) <= tags.option.size();
+           offset += sizeof(uint32_t)) {
+        add_tag_rules(steps.rules, wire::load_big_endian<uint32_t>(&tags.option[offset]), sender);
+      }
     }
-    for (size_t offset = 0; offset + sizeof(uint32_t) <= tags.option.size();
-         offset += sizeof(uint32_t)) {
-      add_tag_rules(steps.rules, wire::load_big_endian<uint32_t>(&tags.option[offset]), sender);
-    }
-    verdict = steps.judge_frame(sender, frame, packet);
-    if (index + 1 >= tags.possible_senders.size() || !verdict.is_allowed) [[likely]] {
+    const policy::Verdict verdict = steps.judge_frame(sender, frame, packet);
+    if (index + 1 == list_count || !verdict.is_allowed) [[likely]] {
       return verdict;
     }
   }
@@ -130,7 +133,7 @@ bool RuleEnforcer::admit_frame(const Vm& source, const SenderTags& tags, const V
 bool RuleEnforcer::allows_late_frame(const Vm& source, const SenderTags& tags,
                                      const Vm& destination, wire::Bytes frame) {
   const policy::Policy& policy = destination.network->policy;
-  if (policy.allows_all() || policy.is_audited()) {
+  if (!policy.is_enforced()) {
     return true;
   }
   const policy::EndpointRules endpoint = policy.match_tags(destination.tags);

@@ -66,12 +66,24 @@ struct PortRules {
   bool is_tracked = false;
 };
 
-/// The tags by which the rules judge a frame's sender. Without either field, they are those of its
-/// VM in the tables.
+/// True if the tag `option` has exactly `tags`, or if the frame has none.
+[[gnu::always_inline]] inline bool agrees_with_tags(wire::Bytes option, policy::Tags tags) {
+  if (option.size() != tags.size_bytes()) {
+    return option.empty();
+  }
+  uint32_t difference = 0;
+  for (size_t index = 0; index < tags.size(); ++index) {
+    difference |= wire::load_big_endian<uint32_t>(&option[index * sizeof(uint32_t)]) ^ tags[index];
+  }
+  return difference == 0;
+}
+
+/// The tags by which the rules judge a frame's sender. They must allow the frame with those that
+/// the tables list and with those of its option, because either host can have missed a revocation.
 struct SenderTags {
   /// The tag option.
   wire::Bytes option = {};
-  /// For a frame that does not identify its VM. All of them must be allowed.
+  /// For a frame that does not identify its VM, these replace the tags of the source VM.
   std::span<const policy::Tags> possible_senders = {};
   /// The rule by which RuleEnforcer::judge_steady_frames() has allowed the frame. It replaces
   /// RuleEnforcer::admit_frame(), but has not been counted.

@@ -120,7 +120,8 @@ const policy::ServiceNode* prefetch_leaf(const policy::RulesView& view, uint8_t 
       continue;
     }
     const SteadyPacket packet = parse_steady_frame(decoded.header.frame);
-    if (!packet.is_valid()) [[unlikely]] {
+    if (!packet.is_valid() || !agrees_with_tags(decoded.header.tags, decoded.source->tags))
+        [[unlikely]] {
       continue;
     }
     const policy::RulesView view = port->rules.network->policy.get_view();
