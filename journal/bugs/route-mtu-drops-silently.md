@@ -1,9 +1,9 @@
-# Route mtu drops silently
+# The MTU of the route to an unmanaged host was ignored
 
-Status: open. Severity 1. Found at fb0903a8 by an independent model tester of the fast path.
+Found at fb0903a8 by an independent model tester of the fast path. With `mtu 1500` on the route, 0 of 100 large datagrams arrived, and the guest got no signal. Kernel VXLAN signals, and delivered 98.
 
-**Trigger and effect:** The route to an unmanaged host has `mtu 1500` for a narrow Ethernet link, which carries fragments. Kernel VXLAN signals and delivers 98 of 100. After an unforced `take-over`, 0 of 100 arrive, with no signal or counter.
+**Cause:** The classifier and the workers used the device's MTU, and no probe measures the path to an unmanaged host.
 
-**Likely cause:** The classifier takes the device's MTU (src/bridge/fast_path/next_hop_table.cc:101), and the worker uses `IP_PMTUDISC_OMIT` (src/io/udp/sender.cc:106). Nothing reads the route's MTU. Read.
+**Fix:** `NextHopTable` reads each route's MTU, also with `fast_path = false`, and the workers limit unleased packets by it. The guest then gets its signal.
 
 **Test:** `tests/regression/fast_path/route-mtu-drops-silently.py`.

@@ -1,9 +1,9 @@
-# Tos rule ignored by classifier
+# The classifier ignored a routing rule for the TOS
 
-Status: open. Severity 1. Found at fb0903a8 by an independent model tester of the fast path.
+Found at fb0903a8 by an independent model tester of the fast path. With `tos 0x10` on the devices and a rule for that value, 1 or 2 of 100 datagrams arrived.
 
-**Trigger and effect:** The devices have `tos 0x10`, and an `ip rule` routes that value. After an unforced `take-over`, the classifier uses the main table, and the pair is cut off: 1 or 2 of 100 arrive.
+**Cause:** The route query had no TOS. A rule for source ports was missed likewise.
 
-**Likely cause:** The route query has no TOS (src/bridge/fast_path/routes.cc:35). Confirmed by the control.
+**Fix:** Each lane is queried with its own TOS, and with its own port if a rule tests that. A rule or a route with an attribute that the classifier does not apply selects the slow path.
 
 **Test:** `tests/regression/fast_path/tos-rule-ignored-by-classifier.py`.

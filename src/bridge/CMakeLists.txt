@@ -1,3 +1,4 @@
+overlay_embed_bpf(fast_path/change_filter)
 overlay_embed_bpf(fast_path/lane_packets fast_path/transmit_queues owner_change socket_redirect steering)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)

@@ -11,14 +11,15 @@ namespace {
 bool has_same_link(Netlink& netlink, const Link& expected, DeviceCheckResult& result) {
   const bool is_segmenter = expected.name == kSegmenterInputName;
   // Linux announces every change of a device that is up, except that of its XDP program.
-  if (expected.is_up && !is_segmenter && !expected.vxlan) {
+  const bool is_announced = expected.is_up && !is_segmenter;
+  if (is_announced && !expected.vxlan) {
     return true;
   }
   const std::optional<Link> link = netlink.find_link(expected.ifindex);
   if (link && is_segmenter) {
     result.segmenter_drop_count = link->transmit_drop_count;
   }
-  return link && has_same_state(*link, expected) &&
+  return link && (is_announced || has_same_state(*link, expected)) &&
          link->has_xdp_program == expected.has_xdp_program;
 }
 

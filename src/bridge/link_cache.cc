@@ -32,6 +32,7 @@ void LinkCache::read_notifications() { monitor_.read_notifications(stale_); }
 LinkCache::Changes LinkCache::refresh_links() {
   // The devices are consistent with each other if none has changed during the last round.
   constexpr int kMaxRoundCount = 4;
+  changes_.read_time = std::chrono::steady_clock::now();
   read_notifications();
   for (int round = 0; round < kMaxRoundCount && !stale_.empty(); ++round) {
     if (stale_.has_overflow) {
@@ -45,6 +46,7 @@ LinkCache::Changes LinkCache::refresh_links() {
     }
     stale_ = {};
     if (round + 1 < kMaxRoundCount) {
+      changes_.read_time = std::chrono::steady_clock::now();
       read_notifications();
     }
   }

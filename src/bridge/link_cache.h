@@ -2,6 +2,7 @@
 // Every function throws std::runtime_error.
 #pragma once
 
+#include <chrono>
 #include <set>
 
 #include "bridge/link_index.h"
@@ -19,6 +20,8 @@ class LinkCache {
     std::set<int> ifindexes;
     /// One of them is or was of a kind that can carry the host's own traffic.
     bool has_host_device = false;
+    /// The index has every change that Linux has announced before this time.
+    std::chrono::steady_clock::time_point read_time;
   };
 
   explicit LinkCache(Netlink& netlink) : netlink_(netlink) {}

@@ -222,6 +222,16 @@ void DataPlane::import_port(const schema::Vm& vm, const TableSet& tables,
   }
 }
 
+void DataPlane::set_route_mtus(const std::map<wire::Ipv4Address, uint32_t>& mtus) {
+  if (mtus == route_mtus_) {
+    return;
+  }
+  route_mtus_ = mtus;
+  if (is_forwarding_) {
+    run_on_workers([&](Worker& worker) { worker.get_engine().set_route_mtus(route_mtus_); });
+  }
+}
+
 void DataPlane::set_transmit_tables(const std::shared_ptr<datapath::TransmitTables>& tables) {
   if (tables == transmit_tables_) {
     return;
@@ -268,6 +278,7 @@ void DataPlane::start_forwarding(const WorkerFunction& on_started) {
   run_on_workers([&](Worker& worker) {
     worker.start_forwarding();
     on_started(worker);
+    worker.get_engine().set_route_mtus(route_mtus_);
     if (are_receive_maps_new_) {
       worker.get_engine().set_receive_maps(receive_maps_);
     }

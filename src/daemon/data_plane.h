@@ -74,6 +74,8 @@ class DataPlane {
   void import_port(const schema::Vm& vm, const TableSet& tables, io::ExportedDevice exported,
                    uint32_t worker_index);
 
+  /// See datapath::Engine::set_route_mtus().
+  void set_route_mtus(const std::map<wire::Ipv4Address, uint32_t>& mtus);
   /// Lets the classifier with `tables`, which may be null, send the frames of adopted ports. The
   /// previous process's lanes in them stay open until the workers forward.
   void set_transmit_tables(const std::shared_ptr<datapath::TransmitTables>& tables);
@@ -123,6 +125,7 @@ class DataPlane {
   std::shared_ptr<datapath::ReceiveMaps> receive_maps_;
   /// The workers do not have `receive_maps_` yet.
   bool are_receive_maps_new_ = false;
+  std::map<wire::Ipv4Address, uint32_t> route_mtus_;
   bool is_forwarding_ = false;
 };
 

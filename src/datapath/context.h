@@ -49,12 +49,19 @@ struct Context : EngineTime {
   }
 
   uint16_t get_link_mtu() const { return config.underlay_mtu; }
+  /// 0 if the route to `peer` has none.
+  uint32_t get_route_mtu(wire::Ipv4Address peer) const {
+    const auto entry = route_mtus.find(peer);
+    return entry != route_mtus.end() ? entry->second : 0;
+  }
   /// The sum over the formats of the counters that begin with `first`.
   uint64_t sum_format_counters(Counter first) const {
     return std::accumulate(&counters[first], &counters[first] + wire::kFormatCount, uint64_t{0});
   }
 
   EngineConfig config;
+  /// See Engine::set_route_mtus().
+  std::map<wire::Ipv4Address, uint32_t> route_mtus;
   /// The frames being received were held behind a gap, while a later one of their path was
   /// delivered.
   bool is_overtaken = false;

@@ -226,6 +226,22 @@ void Engine::set_transmit_tables(std::shared_ptr<TransmitTables> tables) {
   implementation_->complete_operation();
 }
 
+void Engine::set_route_mtus(std::map<wire::Ipv4Address, uint32_t> mtus) {
+  if (mtus == implementation_->pipeline.context.route_mtus) {
+    return;
+  }
+  Pipeline& pipeline = implementation_->begin_operation();
+  const auto previous_mtus = std::exchange(pipeline.context.route_mtus, std::move(mtus));
+  for (const auto* entries : {&previous_mtus, &std::as_const(pipeline.context.route_mtus)}) {
+    for (const auto& [address, mtu] : *entries) {
+      if (Peer* peer = pipeline.tables.find_peer(address)) {
+        peer->apply_route_mtu();
+      }
+    }
+  }
+  implementation_->complete_operation();
+}
+
 void Engine::set_receive_maps(std::shared_ptr<ReceiveMaps> maps) {
   implementation_->begin_operation().kernel_receiver.set_maps(std::move(maps));
 }

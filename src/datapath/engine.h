@@ -134,6 +134,9 @@ class Engine {
   std::optional<protocol::Time> advance_flush(wire::Ipv4Address address, protocol::Time time);
   /// Delays the frames for other hosts. A null `schedule` ends that.
   void set_release_schedule(std::shared_ptr<const ReleaseSchedule> schedule);
+  /// The MTUs of the kernel's routes, by peer. As under kernel VXLAN, they limit the packets for an
+  /// unmanaged host.
+  void set_route_mtus(std::map<wire::Ipv4Address, uint32_t> mtus);
   /// Lets a classifier send the frames of adopted ports. Null `tables` end that.
   void set_transmit_tables(std::shared_ptr<TransmitTables> tables);
   /// The same for the frames to adopted ports.

@@ -76,7 +76,15 @@ void Peer::configure(const schema::Host& host) {
   }
   inbound_.set_exempt(host.exempt());
   unleased_mtu_.configure(host.underlay_mtu(), context_.get_link_mtu());
+  unleased_mtu_.set_route_mtu(context_.get_route_mtu(address_));
   apply_policy();
+}
+
+void Peer::apply_route_mtu() {
+  unleased_mtu_.set_route_mtu(context_.get_route_mtu(address_));
+  if (session_.is_unleased()) {
+    update_admissions();
+  }
 }
 
 void Peer::configure_session() {

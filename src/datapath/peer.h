@@ -55,6 +55,8 @@ class alignas(64) Peer final : private protocol::RequestSink {
   /// Overrides that field of the host's entry.
   void set_unmanaged(bool is_unmanaged);
   void apply_policy();
+  /// After a change of Context::route_mtus.
+  void apply_route_mtu();
 
   wire::Ipv4Address get_address() const { return address_; }
   bool is_unmanaged() const { return is_unmanaged_; }

@@ -317,6 +317,32 @@ TEST_F(RoutesTest, FollowsTheRouteOfAnAddressOnLoopback) {
   EXPECT_FALSE(routes_.find_next_hop(flow_));
 }
 
+TEST_F(RoutesTest, ObeysRulesAndTheWholeRoute) {
+  run_shell(
+      "ip route add default via 10.0.0.9; ip route add default via 10.0.1.9 mtu 1400 table 7");
+  const auto change_routes = [&](const std::string& script) {
+    run_shell(script);
+    routes_.consume_changes();
+  };
+  const auto get_mtu = [&](uint8_t traffic_class) {
+    return routes_.find_next_hop(flow_, traffic_class).value_or(NextHop{.mtu = 1}).mtu;
+  };
+  change_routes("ip rule add tos 0x10 table 7");
+  EXPECT_EQ(get_mtu(0), 0);
+  EXPECT_EQ(get_mtu(0x10), 1400);
+  EXPECT_FALSE(routes_.is_hashed_by_ports(flow_));
+
+  change_routes("ip rule add sport 61441 table 7");
+  EXPECT_TRUE(routes_.is_hashed_by_ports(flow_));
+  ++flow_.source_port;
+  EXPECT_EQ(get_mtu(0), 1400);
+
+  for (const std::string option : {"hoplimit 3", "realm 4"}) {
+    change_routes("ip route replace default via 10.0.1.9 table 7 " + option);
+    EXPECT_EQ(routes_.find_next_hop(flow_).value_or(NextHop{1}).ifindex, 0) << option;
+  }
+}
+
 TEST_F(RoutesTest, SpreadsLanePortsOverEqualCostRoutes) {
   run_shell("ip route add default nexthop via 10.0.0.9 nexthop via 10.0.1.9");
   EXPECT_FALSE(routes_.is_hashed_by_ports(flow_));

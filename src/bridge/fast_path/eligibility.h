@@ -57,13 +57,20 @@ inline ReceiveMode get_receive_mode(bool is_geneve) {
   if (modes == nullptr) {
     return kReceiveSlow;
   }
-  return is_geneve ? modes->geneve_receive_mode : modes->vxlan_receive_mode;
+  if (!is_geneve) {
+    return modes->vxlan_receive_mode;
+  }
+  return modes->bypass_end_ns != kHostRulesUnread ? modes->geneve_receive_mode : kReceiveSlow;
 }
 
 /// Returns null if only overlayd may send these packets. The arguments are in host byte order,
 /// and `source_port` is a lane's.
 inline const NextHop* find_next_hop(wire::Ipv4Address peer, uint16_t source_port,
                                     uint16_t destination_port) {
+  if (const volatile FastPathModes* modes = find_value(mode_map, 0);
+      modes == nullptr || modes->bypass_end_ns == kHostRulesUnread) {
+    return nullptr;
+  }
   const NextHop* hop = find_value(next_hop_map, peer);
   if (hop == nullptr || hop->ifindex != 0) {
     return hop;

@@ -29,9 +29,14 @@ enum ReceiveMode : uint8_t {
   kReceiveDirect,
 };
 
+/// In FastPathModes::bypass_end_ns while overlayd has not read a change of the rules for tunnel
+/// packets. The classifier then sends nothing, and leaves Geneve to overlayd.
+inline constexpr uint64_t kHostRulesUnread = 1;
+
 struct FastPathModes {
   /// CLOCK_MONOTONIC. Only overlayd notices a new filter or a port's move to another bridge, so
   /// kBypassPath counts as kBridgedPath from this time on, and once overlayd's process has ended.
+  /// The filters of change_filter.h lower it.
   uint64_t bypass_end_ns;
   ReceiveMode vxlan_receive_mode;
   ReceiveMode geneve_receive_mode;
@@ -46,7 +51,7 @@ inline constexpr wire::MacAddress kGroupDetourMac = 0x034f564c4454;
 struct NextHop {
   /// 0 if the next hop depends on the ports. The peer then has PortNextHops.
   uint32_t ifindex;
-  /// Of that device.
+  /// Of that device. Routes has that of the route instead.
   uint32_t mtu;
   /// The gateway, or the peer itself. These two have the layout of bpf_redir_neigh.
   uint32_t family;

@@ -45,8 +45,9 @@ FastPath::FastPath(Steering& steering, Netlink& netlink, const Settings& setting
       next_hops_(steering.get_egress_program(), routes_) {}
 
 std::vector<int> FastPath::list_descriptors() const {
-  std::vector<int> descriptors = filters_.list_descriptors();
-  descriptors.push_back(routes_.get_descriptor());
+  std::vector<int> descriptors = {filters_.get_nftables_descriptor(),
+                                  filters_.get_ipsec_descriptor(), routes_.get_descriptor()};
+  std::erase(descriptors, -1);
   return descriptors;
 }
 
@@ -61,12 +62,14 @@ void FastPath::set_captured_vms(std::set<AddressKey> vms) {
   captured_vms_ = std::move(vms);
 }
 
-void FastPath::invalidate_devices(const std::set<int>& ifindexes) {
-  invalid_devices_.insert(ifindexes.begin(), ifindexes.end());
+void FastPath::invalidate_devices(const LinkCache::Changes& changes) {
+  invalid_devices_.insert(changes.ifindexes.begin(), changes.ifindexes.end());
+  unbound_link_time_ = changes.read_time;
 }
 
 void FastPath::invalidate_ports(const std::set<int>& ifindexes) {
   invalid_ports_.insert(ifindexes.begin(), ifindexes.end());
+  link_read_time_ = unbound_link_time_;
 }
 
 void FastPath::add_expected_state(ExpectedDevice& device) const {
@@ -80,9 +83,24 @@ void FastPath::add_expected_state(ExpectedDevice& device) const {
   }
 }
 
+void FastPath::append_expected_programs(const LinkIndex& links,
+                                        std::vector<ExpectedDevice>& devices) const {
+  for (const auto& [ifindex, device] : devices_) {
+    if (const Link* link = links.find_link(ifindex); link != nullptr && link->is_up) {
+      devices.push_back({.link = {.ifindex = ifindex,
+                                  .is_up = true,
+                                  .has_xdp_program = link->has_xdp_program,
+                                  .vxlan = link->vxlan},
+                         .tcx_program_counts = filters_.find_tcx_program_counts(ifindex)});
+    }
+  }
+}
+
 void FastPath::update_paths(const LinkIndex& links) {
   try {
+    const ChangeFilter::Time start_time = std::chrono::steady_clock::now();
     apply_changes(links);
+    change_filter_.set_read_times(link_read_time_, start_time);
     host_obstacle_.clear();
   } catch (const std::runtime_error& error) {
     select_slow_path(fmt::format("cannot {}", error.what()));
@@ -109,7 +127,7 @@ void FastPath::apply_changes(const LinkIndex& links) {
     next_hops_.invalidate_next_peers(kPolledPeerCount);
   }
   if (have_filters_changed) {
-    next_hops_.invalidate_peers({});
+    next_hops_.invalidate_obstacles();
   }
   const std::map<int, SteeringDevice> changed_devices = read_ports();
   bool have_devices_changed = needs_host_devices_ && read_host_devices(links);
@@ -129,11 +147,13 @@ void FastPath::apply_changes(const LinkIndex& links) {
     select_receive_modes();
   }
   if (needs_peers_) {
-    next_hops_.set_peers(settings_.is_enabled ? std::span(peers_) : std::span<wire::Ipv4Address>());
+    next_hops_.set_peers(peers_);
   }
   next_hops_.update_entries(
       {.endpoint = settings_.host,
        .lane_port_count = static_cast<uint32_t>(settings_.worker_count * wire::kLaneCount),
+       .dscp_classes = dscp_classes_,
+       .is_enabled = settings_.is_enabled,
        .filters = filters_.get_filters(),
        .queues = queues_,
        .links = links.get_links()});
@@ -196,6 +216,7 @@ bool FastPath::read_host_devices(const LinkIndex& links) {
   const bool have_queues_changed = queues_.verify_devices(links.get_links());
   if (std::exchange(route_states_, route_states) != route_states || have_queues_changed) {
     next_hops_.invalidate_peers({});
+    next_hops_.invalidate_obstacles();
   }
   const auto get_identity = [](const Link& link) {
     return std::tie(link.ifindex, link.name, link.master_ifindex);
@@ -260,8 +281,7 @@ void FastPath::select_slow_path(const std::string& reason) {
 }
 
 void FastPath::extend_bypass(std::chrono::steady_clock::time_point end_time) {
-  std::atomic_ref(modes_->bypass_end_ns)
-      .store(end_time.time_since_epoch() / std::chrono::nanoseconds(1));
+  change_filter_.set_bypass_end(end_time);
 }
 
 FastPathStatus FastPath::get_status() const {

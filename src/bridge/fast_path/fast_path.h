@@ -3,9 +3,10 @@
 #pragma once
 
 #include "bridge/device_check.h"
+#include "bridge/fast_path/change_filter.h"
 #include "bridge/fast_path/filter_monitor.h"
 #include "bridge/fast_path/next_hop_table.h"
-#include "bridge/link_index.h"
+#include "bridge/link_cache.h"
 #include "bridge/steering.h"
 
 namespace overlay::bridge {
@@ -30,6 +31,8 @@ class FastPath {
     uint32_t worker_count = 0;
     /// False selects the slow path for everything.
     bool is_enabled = true;
+    /// See wire::DscpClasses.
+    std::vector<uint32_t> dscp_values;
 
     bool operator==(const Settings&) const = default;
   };
@@ -49,8 +52,8 @@ class FastPath {
   void set_peers(std::vector<wire::Ipv4Address> sorted_peers);
   /// The VMs whose frames overlayd must see. The keys have slot 0.
   void set_captured_vms(std::set<AddressKey> vms);
-  /// After a change of these devices or their filters.
-  void invalidate_devices(const std::set<int>& ifindexes);
+  /// After each refresh of the links.
+  void invalidate_devices(const LinkCache::Changes& changes);
   /// After PortBinder has bound these devices, which must include all ports of their bridges.
   void invalidate_ports(const std::set<int>& ifindexes);
   /// After a change of the uplinks, or of a device that a route can use.
@@ -62,8 +65,18 @@ class FastPath {
 
   /// Selects the slow path for everything if it cannot read the filters or routes.
   void update_paths(const LinkIndex& links);
+  /// True if update_paths() has left work for a further call.
+  bool has_unread_routes() const {
+    return host_obstacle_.empty() && next_hops_.has_unread_routes();
+  }
+  /// See NextHopTable::get_route_mtus().
+  const std::map<wire::Ipv4Address, uint32_t>& get_route_mtus() const {
+    return next_hops_.get_route_mtus();
+  }
   /// Adds what the selected paths assume of the device.
   void add_expected_state(ExpectedDevice& device) const;
+  /// Adds each guest port and VXLAN device, with only its tcx and XDP programs.
+  void append_expected_programs(const LinkIndex& links, std::vector<ExpectedDevice>& devices) const;
 
   /// See FastPathModes::bypass_end_ns.
   void extend_bypass(std::chrono::steady_clock::time_point end_time);
@@ -90,9 +103,14 @@ class FastPath {
   Steering& steering_;
   Netlink& netlink_;
   Settings settings_;
+  wire::DscpClasses dscp_classes_{settings_.dscp_values};
   std::shared_ptr<FastPathModes> modes_;
   common::FileDescriptor count_map_;
   FilterMonitor filters_;
+  ChangeFilter change_filter_{steering_, filters_, *modes_};
+  /// See LinkCache::Changes::read_time. The second follows once PortBinder has bound the ports.
+  ChangeFilter::Time unbound_link_time_;
+  ChangeFilter::Time link_read_time_;
   Routes routes_;
   TransmitQueues queues_{steering_, netlink_};
   NextHopTable next_hops_;

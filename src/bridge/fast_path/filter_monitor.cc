@@ -31,14 +31,6 @@ FilterMonitor::FilterMonitor() {
   }
 }
 
-std::vector<int> FilterMonitor::list_descriptors() const {
-  std::vector<int> descriptors = {nftables_monitor_.get_descriptor()};
-  if (ipsec_monitor_) {
-    descriptors.push_back(ipsec_monitor_.get());
-  }
-  return descriptors;
-}
-
 bool FilterMonitor::read_announced_changes() {
   needs_nftables_ |= nftables_monitor_.consume_changes();
   needs_ipsec_ |= ipsec_monitor_ && io::discard_notifications(ipsec_monitor_.get());

@@ -14,8 +14,9 @@ class FilterMonitor {
   FilterMonitor();
 
   const HostFilters& get_filters() const { return filters_; }
-  /// One of them is readable while read_announced_changes() has work.
-  std::vector<int> list_descriptors() const;
+  /// One of these two is readable while read_announced_changes() has work. The second can be -1.
+  int get_nftables_descriptor() const { return nftables_monitor_.get_descriptor(); }
+  int get_ipsec_descriptor() const { return ipsec_monitor_.get(); }
 
   /// Each returns true if the filters may have changed. This one covers nftables and IPsec.
   bool read_announced_changes();

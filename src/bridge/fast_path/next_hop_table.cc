@@ -5,29 +5,45 @@
 #include <algorithm>
 
 #include "bridge/vxlan_network.h"
+#include "wire/outer_settings.h"
 
 namespace overlay::bridge {
+namespace {
+
+constexpr const char* kNoRouteReason = "it has no plain unicast route";
+/// Port updates and rule changes wait on the same thread.
+constexpr auto kMaxReadDuration = std::chrono::milliseconds(10);
+
+}  // namespace
 
 NextHopTable::NextHopTable(int program, Routes& routes)
     : routes_(routes), next_hops_(program, "next_hop_map"), port_hops_(program, "port_hop_map") {
   for (const auto& [peer, hop] : next_hops_.list_entries()) {
-    peers_.insert(peer);
+    PortNextHops& table = peers_[peer].table;
+    if (hop.ifindex != 0) {
+      table.hops[0] = hop;
+      std::ranges::fill(table.hop_numbers, 1);
+    } else {
+      table = port_hops_.find_entry(peer).value_or(PortNextHops());
+    }
+    invalid_peers_.insert(peer);
   }
-  invalid_peers_ = peers_;
 }
 
 void NextHopTable::set_peers(std::span<const wire::Ipv4Address> peers) {
-  std::erase_if(peers_, [&](wire::Ipv4Address peer) {
+  std::erase_if(peers_, [&](const auto& entry) {
+    const wire::Ipv4Address peer = entry.first;
     if (std::ranges::binary_search(peers, peer)) {
       return false;
     }
     write_entries(peer, {});
     invalid_peers_.erase(peer);
     obstacles_.erase(peer);
+    route_mtus_.erase(peer);
     return true;
   });
   for (const wire::Ipv4Address peer : peers) {
-    if (peers_.insert(peer).second) {
+    if (peers_.try_emplace(peer).second) {
       invalid_peers_.insert(peer);
     }
   }
@@ -35,77 +51,128 @@ void NextHopTable::set_peers(std::span<const wire::Ipv4Address> peers) {
 
 void NextHopTable::invalidate_peers(Routes::Prefix prefix) {
   for (auto peer = peers_.lower_bound(prefix.address);
-       peer != peers_.end() && prefix.contains(*peer); ++peer) {
-    invalid_peers_.insert(*peer);
+       peer != peers_.end() && prefix.contains(peer->first); ++peer) {
+    invalid_peers_.insert(peer->first);
   }
 }
 
 void NextHopTable::invalidate_next_peers(size_t count) {
   for (size_t index = 0; index < std::min(count, peers_.size()); ++index) {
     const auto peer = peers_.upper_bound(last_polled_peer_);
-    last_polled_peer_ = peer != peers_.end() ? *peer : *peers_.begin();
+    last_polled_peer_ = (peer != peers_.end() ? peer : peers_.begin())->first;
     invalid_peers_.insert(last_polled_peer_);
   }
 }
 
 void NextHopTable::update_entries(const Host& host) {
-  while (!invalid_peers_.empty()) {
-    const wire::Ipv4Address peer = *invalid_peers_.begin();
-    obstacles_.erase(peer);
-    write_entries(peer, find_hops(host, peer));
+  if (const uint8_t dscp = wire::get_outer_settings().dscp;
+      std::exchange(host_dscp_, dscp) != dscp) {
+    invalidate_peers({});
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kMaxReadDuration;
+  while (!invalid_peers_.empty() && std::chrono::steady_clock::now() < deadline) {
+    const auto next = invalid_peers_.upper_bound(last_read_peer_);
+    const wire::Ipv4Address peer = last_read_peer_ =
+        next != invalid_peers_.end() ? *next : *invalid_peers_.begin();
+    peers_[peer] = read_routes(host, peer);
+    publish_routes(host, peer, peers_[peer]);
     invalid_peers_.erase(peer);
+  }
+  if (needs_obstacles_) {
+    for (const auto& [peer, routes] : peers_) {
+      publish_routes(host, peer, routes);
+    }
+    needs_obstacles_ = false;
   }
 }
 
-PortNextHops NextHopTable::find_hops(const Host& host, wire::Ipv4Address peer) {
-  PortNextHops table{};
-  uint8_t* numbers = table.hop_numbers;
+NextHopTable::PeerRoutes NextHopTable::read_routes(const Host& host, wire::Ipv4Address peer) {
+  route_mtus_.erase(peer);
+  PeerRoutes routes;
+  uint8_t* numbers = routes.table.hop_numbers;
   for (const uint16_t port : {host.endpoint.vxlan_port, kGeneveUdpPort}) {
-    io::UdpFlow flow = {host.endpoint.address, peer, wire::kFirstLanePort, port};
-    std::map<uint32_t, bool> is_usable_by_ifindex;
-    if (routes_.is_hashed_by_ports(flow)) {
-      for (uint32_t index = 0; index < host.lane_port_count; ++index, ++flow.source_port) {
-        numbers[index] = add_hop(host, flow, table, is_usable_by_ifindex);
+    // Absent if each source port needs its own query.
+    std::map<uint8_t, std::optional<uint8_t>> numbers_by_class;
+    for (uint32_t index = 0; index < kLanePortCount; ++index) {
+      const io::UdpFlow flow = {host.endpoint.address, peer,
+                                static_cast<uint16_t>(wire::kFirstLanePort + index), port};
+      const uint8_t traffic_class = wire::get_outer_settings().apply_dscp(
+          host.dscp_classes.get_port_dscp(index % wire::kLaneCount) << 2);
+      const auto [number, is_new] = numbers_by_class.try_emplace(traffic_class);
+      if (is_new && !routes_.is_hashed_by_ports(flow, traffic_class)) {
+        number->second = add_hop(host, flow, traffic_class, routes);
       }
-    } else {
-      std::fill_n(numbers, kLanePortCount, add_hop(host, flow, table, is_usable_by_ifindex));
+      if (const std::optional<uint8_t> common_number = number->second) {
+        numbers[index] = *common_number;
+      } else if (index < host.lane_port_count) {
+        numbers[index] = add_hop(host, flow, traffic_class, routes);
+      }
     }
     numbers += kLanePortCount;
   }
-  return table;
+  return routes;
 }
 
-uint8_t NextHopTable::add_hop(const Host& host, const io::UdpFlow& flow, PortNextHops& table,
-                              std::map<uint32_t, bool>& is_usable_by_ifindex) {
-  const auto refuse = [&](const std::string& obstacle) {
-    obstacles_.try_emplace(flow.destination, obstacle);
-    return uint8_t{0};
-  };
-  std::optional<NextHop> hop = routes_.find_next_hop(flow);
+uint8_t NextHopTable::add_hop(const Host& host, const io::UdpFlow& flow, uint8_t traffic_class,
+                              PeerRoutes& routes) {
+  std::optional<NextHop> hop = routes_.find_next_hop(flow, traffic_class);
+  if (hop && hop->mtu != 0 && flow.destination_port == host.endpoint.vxlan_port) {
+    uint32_t& mtu = route_mtus_.try_emplace(flow.destination, hop->mtu).first->second;
+    mtu = std::min(mtu, hop->mtu);
+  }
   const Link* device = hop ? find_link(host.links, static_cast<int>(hop->ifindex)) : nullptr;
   if (device == nullptr) {
-    return refuse("it has no plain unicast route");
-  }
-  const auto [is_usable, is_new] = is_usable_by_ifindex.try_emplace(hop->ifindex, true);
-  if (is_new) {
-    std::optional<std::string> obstacle = find_transmit_obstacle(host.filters, flow, *device);
-    obstacle = obstacle ? obstacle : host.queues.prepare_device(host.links, *device);
-    if (obstacle) {
-      is_usable->second = false;
-      refuse(*obstacle);
-    }
-  }
-  if (!is_usable->second) {
+    routes.obstacle = kNoRouteReason;
     return 0;
   }
+  // The workers apply the route's MTU to an unmanaged peer, and measure the path to a managed one.
   hop->mtu = device->mtu;
   NextHop* entry = std::ranges::find_if(
-      table.hops, [&](const NextHop& other) { return other == *hop || other.ifindex == 0; });
-  if (entry == std::end(table.hops)) {
-    return refuse(fmt::format("its route has over {} next hops", kMaxPeerHopCount));
+      routes.table.hops, [&](const NextHop& other) { return other == *hop || other.ifindex == 0; });
+  if (entry == std::end(routes.table.hops)) {
+    routes.obstacle = fmt::format("its route has over {} next hops", kMaxPeerHopCount);
+    return 0;
   }
   *entry = *hop;
-  return entry - table.hops + 1;
+  return entry - routes.table.hops + 1;
+}
+
+void NextHopTable::publish_routes(const Host& host, wire::Ipv4Address peer,
+                                  const PeerRoutes& routes) {
+  obstacles_.erase(peer);
+  if (!host.is_enabled) {
+    return write_entries(peer, {});
+  }
+  if (!routes.obstacle.empty()) {
+    obstacles_[peer] = routes.obstacle;
+  }
+  const auto is_usable = [&](uint16_t port, uint32_t ifindex) {
+    const Link* device = find_link(host.links, static_cast<int>(ifindex));
+    std::optional<std::string> obstacle = kNoRouteReason;
+    if (device != nullptr) {
+      obstacle = find_transmit_obstacle(
+          host.filters, {host.endpoint.address, peer, wire::kFirstLanePort, port}, *device);
+      obstacle = obstacle ? obstacle : host.queues.prepare_device(host.links, *device);
+    }
+    if (obstacle) {
+      obstacles_.try_emplace(peer, *obstacle);
+    }
+    return !obstacle;
+  };
+  PortNextHops table = routes.table;
+  uint8_t* numbers = table.hop_numbers;
+  for (const uint16_t port : {host.endpoint.vxlan_port, kGeneveUdpPort}) {
+    std::array<std::optional<bool>, kMaxPeerHopCount + 1> is_usable_by_number = {false};
+    for (uint8_t& number : std::span(numbers, kLanePortCount)) {
+      std::optional<bool>& result = is_usable_by_number.at(number);
+      if (!result) {
+        result = is_usable(port, table.hops[number - 1].ifindex);
+      }
+      number = *result ? number : 0;
+    }
+    numbers += kLanePortCount;
+  }
+  write_entries(peer, table);
 }
 
 /// The classifier reads `next_hops_` first.

@@ -1,10 +1,12 @@
 #include "bridge/fast_path/routes.h"
 
 #include <arpa/inet.h>
+#include <linux/fib_rules.h>
 #include <linux/rtnetlink.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
 
+#include <algorithm>
 #include <cstring>
 #include <fstream>
 
@@ -17,6 +19,41 @@ const nlattr* find_attribute(nlmsghdr* route, int type) {
 
 const rtmsg& get_header(nlmsghdr* route) { return *static_cast<const rtmsg*>(nlmsg_data(route)); }
 
+/// FRA_DSCP_MASK, which Debian 12's headers lack. A query has every field that the attributes up to
+/// it can test.
+constexpr int kLastKnownRuleAttribute = 30;
+
+/// `header_size` is that of the fixed part of `message`.
+bool has_attribute(nlmsghdr* message, int header_size, const auto& predicate) {
+  nlattr* attribute = nullptr;
+  int remaining_size = 0;
+  nlmsg_for_each_attr(attribute, message, header_size, remaining_size) {
+    if (predicate(nla_type(attribute))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool is_plain_route(nlmsghdr* route) {
+  constexpr std::array kKnownTypes = {RTA_DST,     RTA_SRC,       RTA_OIF,      RTA_GATEWAY,
+                                      RTA_VIA,     RTA_TABLE,     RTA_PREFSRC,  RTA_UID,
+                                      RTA_METRICS, RTA_CACHEINFO, RTA_PRIORITY, RTA_PAD};
+  const nlattr* metrics = find_attribute(route, RTA_METRICS);
+  nlattr* metric = nullptr;
+  int remaining_size = 0;
+  if (metrics != nullptr) {
+    nla_for_each_nested(metric, metrics, remaining_size) {
+      // The other known ones are the MTU and those of TCP.
+      if (nla_type(metric) == RTAX_HOPLIMIT || nla_type(metric) > RTAX_FASTOPEN_NO_COOKIE) {
+        return false;
+      }
+    }
+  }
+  return !has_attribute(route, sizeof(rtmsg),
+                        [&](int type) { return std::ranges::count(kKnownTypes, type) == 0; });
+}
+
 }  // namespace
 
 Routes::Routes() {
@@ -28,11 +65,36 @@ Routes::Routes() {
                            "subscribe to route changes");
 }
 
-void Routes::query_route(const io::UdpFlow& flow, uint32_t flags,
+const Routes::RuleSummary& Routes::get_rules() {
+  if (!rules_) {
+    RuleSummary rules;
+    const int result = io::run_query(
+        socket_.get(),
+        io::make_netlink_request(RTM_GETRULE, NLM_F_DUMP, fib_rule_hdr{.family = AF_INET}),
+        [&](nlmsghdr* rule) {
+          rules.tests_source_port |=
+              nlmsg_find_attr(rule, sizeof(fib_rule_hdr), FRA_SPORT_RANGE) != nullptr;
+          rules.has_unknown_attribute |= has_attribute(
+              rule, sizeof(fib_rule_hdr), [](int type) { return type > kLastKnownRuleAttribute; });
+        });
+    // A kernel without policy routing has no rules.
+    if (result != -NLE_OPNOTSUPP && result != -NLE_AF_NOSUPPORT) {
+      io::check_dump_result(result, "list the routing rules");
+    }
+    rules_ = rules;
+  }
+  return *rules_;
+}
+
+void Routes::query_route(const io::UdpFlow& flow, uint8_t traffic_class, uint32_t flags,
                          std::function<void(nlmsghdr*)> read_route) {
   const std::unique_ptr<nl_msg, decltype(&nlmsg_free)> request(
       nlmsg_alloc_simple(RTM_GETROUTE, NLM_F_REQUEST), nlmsg_free);
-  rtmsg header = {.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32, .rtm_flags = flags};
+  rtmsg header = {.rtm_family = AF_INET,
+                  .rtm_dst_len = 32,
+                  .rtm_src_len = 32,
+                  .rtm_tos = traffic_class,
+                  .rtm_flags = flags};
   nlmsg_append(request.get(), &header, sizeof header, NLMSG_ALIGNTO);
   nla_put_u32(request.get(), RTA_SRC, htonl(flow.source));
   nla_put_u32(request.get(), RTA_DST, htonl(flow.destination));
@@ -44,15 +106,19 @@ void Routes::query_route(const io::UdpFlow& flow, uint32_t flags,
   io::receive_messages(socket_.get(), std::move(read_route));
 }
 
-std::optional<NextHop> Routes::find_next_hop(const io::UdpFlow& flow) {
+std::optional<NextHop> Routes::find_next_hop(const io::UdpFlow& flow, uint8_t traffic_class) {
+  const bool has_unknown_rule = get_rules().has_unknown_attribute;
   std::optional<NextHop> hop;
-  query_route(flow, 0, [&](nlmsghdr* route) {
+  query_route(flow, traffic_class, 0, [&](nlmsghdr* route) {
     const nlattr* device = find_attribute(route, RTA_OIF);
-    if (get_header(route).rtm_type != RTN_UNICAST || device == nullptr ||
-        find_attribute(route, RTA_ENCAP) != nullptr) {
+    if (get_header(route).rtm_type != RTN_UNICAST || device == nullptr) {
       return;
     }
-    hop = {.ifindex = nla_get_u32(device), .family = AF_INET, .address = {htonl(flow.destination)}};
+    const nlattr* mtu = io::find_nested(find_attribute(route, RTA_METRICS), RTAX_MTU);
+    hop = {.ifindex = is_plain_route(route) && !has_unknown_rule ? nla_get_u32(device) : 0,
+           .mtu = mtu != nullptr ? nla_get_u32(mtu) : 0,
+           .family = AF_INET,
+           .address = {htonl(flow.destination)}};
     if (const nlattr* gateway = find_attribute(route, RTA_GATEWAY)) {
       hop->address = {nla_get_u32(gateway)};
     } else if (const nlattr* via = find_attribute(route, RTA_VIA)) {
@@ -64,9 +130,12 @@ std::optional<NextHop> Routes::find_next_hop(const io::UdpFlow& flow) {
   return hop;
 }
 
-bool Routes::is_hashed_by_ports(const io::UdpFlow& flow) {
+bool Routes::is_hashed_by_ports(const io::UdpFlow& flow, uint8_t traffic_class) {
+  if (get_rules().tests_source_port) {
+    return true;
+  }
   bool is_multipath = false;
-  query_route(flow, RTM_F_FIB_MATCH, [&](nlmsghdr* route) {
+  query_route(flow, traffic_class, RTM_F_FIB_MATCH, [&](nlmsghdr* route) {
     is_multipath = find_attribute(route, RTA_MULTIPATH) != nullptr ||
                    find_attribute(route, RTA_NH_ID) != nullptr;
   });
@@ -80,6 +149,7 @@ std::vector<Routes::Prefix> Routes::consume_changes() {
   const auto read_notification = [&](nlmsghdr* header) {
     Prefix& prefix = prefixes.emplace_back();
     if (header->nlmsg_type != RTM_NEWROUTE && header->nlmsg_type != RTM_DELROUTE) {
+      rules_.reset();
       return;
     }
     if (const nlattr* destination = find_attribute(header, RTA_DST)) {
@@ -91,7 +161,11 @@ std::vector<Routes::Prefix> Routes::consume_changes() {
     result = io::receive_messages(monitor_.get(), read_notification);
   }
   // Any other error means that notifications were lost.
-  return result == -NLE_AGAIN ? prefixes : std::vector<Prefix>(1);
+  if (result != -NLE_AGAIN) {
+    rules_.reset();
+    prefixes.assign(1, {});
+  }
+  return prefixes;
 }
 
 }  // namespace overlay::bridge

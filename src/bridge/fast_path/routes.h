@@ -23,11 +23,13 @@ class Routes {
 
   Routes();
 
-  /// Returns what a socket's packets would take, with an `mtu` of 0. Returns nothing if there is no
-  /// unicast route, or one that adds a header.
-  std::optional<NextHop> find_next_hop(const io::UdpFlow& flow);
-  /// True if the route of `flow` has several next hops, and Linux selects one by the ports.
-  bool is_hashed_by_ports(const io::UdpFlow& flow);
+  /// Returns what a socket's packets would take, or nothing if there is no unicast route. `mtu` is
+  /// that of the route, or 0. `ifindex` is 0 if the route does more than name a next hop, as by
+  /// adding a header, or if a routing rule is not understood.
+  std::optional<NextHop> find_next_hop(const io::UdpFlow& flow, uint8_t traffic_class = 0);
+  /// True if a routing rule tests the source port, or if the route of `flow` has several next hops,
+  /// and Linux selects one by the ports.
+  bool is_hashed_by_ports(const io::UdpFlow& flow, uint8_t traffic_class = 0);
 
   /// Readable after a change of a route, a next hop object or a policy rule.
   int get_descriptor() const { return nl_socket_get_fd(monitor_.get()); }
@@ -36,10 +38,18 @@ class Routes {
   std::vector<Prefix> consume_changes();
 
  private:
-  /// `flags` are RTM_F_* values. Does not call `read_route` if the destination is unreachable.
-  void query_route(const io::UdpFlow& flow, uint32_t flags,
-                   std::function<void(nlmsghdr*)> read_route);
+  struct RuleSummary {
+    bool tests_source_port = false;
+    bool has_unknown_attribute = false;
+  };
 
+  /// `flags` are RTM_F_* values. Does not call `read_route` if the destination is unreachable.
+  void query_route(const io::UdpFlow& flow, uint8_t traffic_class, uint32_t flags,
+                   std::function<void(nlmsghdr*)> read_route);
+  const RuleSummary& get_rules();
+
+  /// Absent after a change.
+  std::optional<RuleSummary> rules_;
   io::NetlinkSocket socket_ = io::open_netlink_socket(NETLINK_ROUTE);
   io::NetlinkSocket monitor_ = io::open_netlink_socket(NETLINK_ROUTE);
 };

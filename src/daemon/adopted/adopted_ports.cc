@@ -388,7 +388,7 @@ void AdoptedPorts::refresh_links(Classifier& classifier) {
     has_host_device |= classifier.host_ifindexes.contains(ifindex);
   }
   if (classifier.fast_path) {
-    classifier.fast_path->get_fast_path().invalidate_devices(changes.ifindexes);
+    classifier.fast_path->get_fast_path().invalidate_devices(changes);
   }
   if (const bridge::SteeringOwner owner = classifier.steering.get_owner();
       std::exchange(classifier.checked_owner, owner) != owner || has_host_device) {
@@ -615,10 +615,15 @@ void AdoptedPorts::update_fast_path(Classifier& classifier, const std::set<int>&
   }
   const bridge::FastPath::Settings settings = {{config_.uplink.address, wire::get_vxlan_port()},
                                                config_.uplink.worker_count,
-                                               config_.uses_fast_path};
+                                               config_.uses_fast_path,
+                                               config_.dscp_classes.get_values()};
   if (!classifier.fast_path || classifier.fast_path->get_fast_path().get_settings() != settings) {
     classifier.fast_path.emplace(loop_, classifier.steering, classifier.netlink,
-                                 classifier.links.get_index(), settings);
+                                 classifier.links.get_index(), settings, [this](const auto& mtus) {
+                                   if (host_.data_plane && !is_paused_()) {
+                                     host_.data_plane->set_route_mtus(mtus);
+                                   }
+                                 });
   }
   classifier.fast_path->get_fast_path().invalidate_ports(bound_ifindexes);
   classifier.fast_path->get_fast_path().set_captured_vms(captured_vms_);
@@ -769,6 +774,9 @@ std::vector<bridge::ExpectedDevice> AdoptedPorts::select_devices_to_verify(
     if (classifier.fast_path) {
       classifier.fast_path->get_fast_path().add_expected_state(expected);
     }
+  }
+  if (classifier.fast_path) {
+    classifier.fast_path->get_fast_path().append_expected_programs(links, devices);
   }
   return devices;
 }

@@ -27,13 +27,15 @@ std::vector<wire::Ipv4Address> list_peers(const TableSet& tables, wire::Ipv4Addr
 
 FastPathMonitor::FastPathMonitor(EventLoop& loop, bridge::Steering& steering,
                                  bridge::Netlink& netlink, const bridge::LinkIndex& links,
-                                 const bridge::FastPath::Settings& settings)
+                                 const bridge::FastPath::Settings& settings,
+                                 MtuHandler on_route_mtus)
     : links_(links),
       fast_path_(steering, netlink, settings),
-      poll_timer_(loop, [this] { poll_kernel(); }) {
+      on_route_mtus_(std::move(on_route_mtus)),
+      poll_timer_(loop, [this] { poll_kernel(); }),
+      route_timer_(loop, [this] { update_paths(); }) {
   for (const int descriptor : fast_path_.list_descriptors()) {
-    watches_.push_back(
-        loop.watch_descriptor(descriptor, [this] { fast_path_.update_paths(links_); }));
+    watches_.push_back(loop.watch_descriptor(descriptor, [this] { update_paths(); }));
   }
   poll_timer_.start({});
 }
@@ -42,13 +44,21 @@ void FastPathMonitor::follow_tables(const TableSet& tables) {
   if (std::exchange(revision_, tables.get_revision()) != tables.get_revision()) {
     fast_path_.set_peers(list_peers(tables, fast_path_.get_settings().host.address));
   }
+  update_paths();
+}
+
+void FastPathMonitor::update_paths() {
   fast_path_.update_paths(links_);
+  on_route_mtus_(fast_path_.get_route_mtus());
+  if (fast_path_.has_unread_routes()) {
+    route_timer_.start(1ms);
+  }
 }
 
 void FastPathMonitor::poll_kernel() {
   const protocol::Time start_time = get_monotonic_time();
   fast_path_.request_poll();
-  fast_path_.update_paths(links_);
+  update_paths();
   const protocol::Time now = get_monotonic_time();
   const auto interval =
       std::clamp<protocol::Duration>((now - start_time) * kPollIntervalFactor, kPollInterval, 1s);

@@ -13,8 +13,13 @@ class UnleasedMtu {
     configured_mtu_ = mtu == 0 ? link_mtu : std::clamp<uint32_t>(mtu, kMinPathMtu, link_mtu);
   }
   uint16_t get_configured_mtu() const { return configured_mtu_; }
+  /// `mtu` is that of the kernel's route to the host, or 0 if that has none.
+  void set_route_mtu(uint32_t mtu) {
+    route_mtu_ = mtu == 0 ? UINT16_MAX : std::clamp<uint32_t>(mtu, kMinPathMtu, UINT16_MAX);
+  }
   uint16_t get_limit(Time now) const {
-    return now < reported_until_ ? std::min(configured_mtu_, reported_mtu_) : configured_mtu_;
+    const uint16_t limit = std::min(configured_mtu_, route_mtu_);
+    return now < reported_until_ ? std::min(limit, reported_mtu_) : limit;
   }
   /// Returns false if `mtu` is ignored.
   bool on_reported_mtu(uint16_t mtu, Time now) {
@@ -31,6 +36,7 @@ class UnleasedMtu {
   static constexpr Duration kReportLifetime = std::chrono::minutes(10);
 
   uint16_t configured_mtu_ = 0;
+  uint16_t route_mtu_ = UINT16_MAX;
   uint16_t reported_mtu_ = 0;
   Time reported_until_ = kDistantPast;
 };

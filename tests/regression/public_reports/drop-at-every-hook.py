@@ -2,11 +2,13 @@
 """A drop at any hook on a frame's way must apply on an adopted host as under kernel VXLAN.
 
 overlayd runs as the packaged user. Each drop is added while both directions take the bypass, and
-they must take it again once the drop is removed. --control leaves the host on kernel VXLAN.
+they must take it again once the drop is removed. One that Linux announces must apply to the next
+frame, even while overlayd does not run. --control leaves the host on kernel VXLAN.
 """
 
 import contextlib
 import os
+import signal
 import socket
 import struct
 import time
@@ -73,6 +75,19 @@ def list_device_hooks(guest):
         yield device, "egress", 1 - ingress_direction, size
 
 
+def needs_detour(guest, device, hook):
+    """Only overlayd can lead frames through the egress filters of a VXLAN device."""
+    return (device, hook) == (guest.host.get_vxlan_name(guest.vni), "egress")
+
+
+def add_tc_filter(host, device, hook, direction, size):
+    return f"tc {hook} of {device}", direction, run_commands(
+        host, f"tc qdisc replace dev {device} clsact; tc filter add dev {device} {hook} "
+        f"priority 7 bpf bytecode '4,128 0 0 0,21 0 1 {size + 14},6 0 0 1,6 0 0 0' "
+        "action mirred egress redirect dev sink",
+        f"tc filter delete dev {device} {hook} priority 7")
+
+
 def list_announced_drops(guest, peer):
     """Yields a name, the direction that ends, and a context manager that has the drop."""
     host = guest.host
@@ -90,11 +105,8 @@ def list_announced_drops(guest, peer):
     yield add_chain("inet", f"ingress device {guest.port}", SENT, INNER_SIZE)
     for device, hook, direction, size in list_device_hooks(guest):
         yield add_chain("netdev", f"{hook} device {device}", direction, size)
-        yield f"tc {hook} of {device}", direction, run_commands(
-            host, f"tc qdisc replace dev {device} clsact; tc filter add dev {device} {hook} "
-            f"priority 7 bpf bytecode '4,128 0 0 0,21 0 1 {size + 14},6 0 0 1,6 0 0 0' "
-            "action mirred egress redirect dev sink",
-            f"tc filter delete dev {device} {hook} priority 7")
+        if not needs_detour(guest, device, hook):
+            yield add_tc_filter(host, device, hook, direction, size)
     for name, direction, selector in (("out", SENT, f"dst {peer.address}"),
                                       ("in", RECEIVED, f"src {peer.address}")):
         yield f"IPsec policy {name}", direction, run_commands(
@@ -107,7 +119,7 @@ def list_announced_drops(guest, peer):
                                            f"bridge link set dev {guest.port} state 3")
 
 
-def list_unannounced_drops(guest, peer):
+def list_delayed_drops(guest, peer):
     host = guest.host
     for number, (hook, direction) in enumerate(IP_HOOKS.items()):
         rule = (f"{hook.upper()} -t mangle -m length --length "
@@ -120,6 +132,8 @@ def list_unannounced_drops(guest, peer):
         yield f"tcx {hook} of {device}", direction, hold_link(
             attach_program, host, device, BPF_PROG_TYPE_SCHED_CLS,
             BPF_TCX_INGRESS if hook == "ingress" else BPF_TCX_EGRESS, drop_by_size(size))
+        if needs_detour(guest, device, hook):
+            yield add_tc_filter(host, device, hook, direction, size)
         if hook == "ingress":
             yield f"XDP of {device}", direction, hold_link(
                 attach_program, host, device, BPF_PROG_TYPE_XDP, BPF_XDP, return_verdict(XDP_DROP))
@@ -160,15 +174,28 @@ def run_trial(fleet, is_control):
         return is_delivered and all(after.get(name, 0) - before.get(name, 0) >= 3
                                     for name in ("sent_bypass", "received_bypass"))
 
+    def applies_at_once(direction, drop):
+        if not is_control:
+            host.daemon.send_signal(signal.SIGSTOP)
+        with drop:
+            is_dropped = count_delivered(direction) == 0
+        if not is_control:
+            host.daemon.send_signal(signal.SIGCONT)
+        return is_dropped
+
+    def applies_soon(direction, drop):
+        with drop:
+            return (poll_until(lambda: count_delivered(direction) == 0, POLL_TIMEOUT_S)
+                    and count_delivered(direction, 0.05) == 0)
+
     skipped_names, drop_count = [], 0
-    for list_drops in (list_announced_drops, list_unannounced_drops):
+    for list_drops, applies in ((list_announced_drops, applies_at_once),
+                                (list_delayed_drops, applies_soon)):
         for name, direction, drop in list_drops(guests[0], peer):
             wait_until(takes_fastest_path, f"the frames take the bypass before '{name}'", 30)
             drop_count += 1
-            with drop:
-                if not poll_until(lambda: count_delivered(direction) == 0, POLL_TIMEOUT_S) or \
-                        count_delivered(direction, 0.05) != 0:
-                    skipped_names.append(name)
+            if not applies(direction, drop):
+                skipped_names.append(name)
     wait_until(takes_fastest_path, "the frames take the bypass after the last drop", 30)
     return bool(skipped_names), f"of {drop_count} drops, frames skipped these: {skipped_names}"
 
