@@ -23,3 +23,11 @@ that unfragmented packets drive. Packets over 1,500 bytes therefore have their o
 Behind another MTU it can, after 31,744 packets, as it can after 65,536 under kernel VXLAN with `noudpcsum`.
 
 The filter also replaces `overlay_queue` on a NIC with one queue and `fq_codel`, `fq_pie` or `cake`, which therefore needs no `clsact` qdisc and no `act_skbedit` any more.
+
+## An operator's classes
+
+The differential test then showed that a priority or a mark from the host's own rules reached the uplink on the bridged path, as under kernel VXLAN, but not through a relay. Clearing both in the classifier would have kept the order, and ended the operator's QoS.
+So the classifier records them for each punted flow in an LRU map, and the filter restores them.
+
+A first version recorded only frames with a class, for 2 s, from a global function. The test failed at once: after a rule's removal, punted frames kept its class. Each punt now writes or deletes the entry.
+That code is inlined, because the frames of `overlay_ingress` and `overlay_bypass_bridge` already use the 512 bytes of stack.

@@ -5,6 +5,8 @@
 // if its two lookups find different sockets. So the decision is made by the filter of a raw socket,
 // which Linux runs on the same CPU immediately before the lookup that delivers the packet.
 #include "bridge/bpf_support.h"
+#include "bridge/fast_path/eligibility_maps.h"
+#include "bridge/fast_path/receive_paths.h"
 #include "bridge/uplink_verdict.h"
 
 using namespace overlay::bridge;
@@ -38,8 +40,11 @@ extern "C" [[gnu::section("socket")]] int overlay_select(__sk_buff* skb) {
   const uint32_t verdict = skb->tc_index;
   if (verdict == kVerdictKernel || get_admitted_verdict(skb) != 0 ||
       load_bytes(skb, 0, ip, sizeof ip) != 0 ||
-      load_bytes(skb, (ip[0] & 0x0f) * 4, tunnel, sizeof tunnel) != 0 ||
-      !is_vxlan_packet(tunnel, state->vxlan_port)) {
+      load_bytes(skb, (ip[0] & 0x0f) * 4, tunnel, sizeof tunnel) != 0) {
+    return 0;
+  }
+  const bool is_geneve = load_big_endian<uint16_t>(tunnel + 2) == kGeneveUdpPort;
+  if (!is_geneve && !is_vxlan_packet(tunnel, state->vxlan_port)) {
     return 0;
   }
   // A frame of classifier/tunnel_detour.h returns to its `external` device.
@@ -53,13 +58,22 @@ extern "C" [[gnu::section("socket")]] int overlay_select(__sk_buff* skb) {
     return 0;
   }
   const auto source = load_big_endian<Ipv4Address>(ip + 12);
-  *pending = source;
-  if (!is_control && find_value(peer_map, source) == nullptr) {
-    insert_value(peer_map, source, get_sending_owner(tunnel));
+  // Geneve reaches overlayd's socket by its port.
+  if (!is_geneve) {
+    *pending = source;
+    if (!is_control && find_value(peer_map, source) == nullptr) {
+      insert_value(peer_map, source, get_sending_owner(tunnel));
+    }
+  }
+  if (verdict == kVerdictDaemon || !is_owner) {
+    return 0;
+  }
+  // The packet has missed the classifier, whose last packet is therefore not the path's.
+  if (!is_control) {
+    record_punt(source, load_big_endian<uint16_t>(tunnel), is_geneve);
   }
   const uint32_t ifindex = skb->ingress_ifindex;
-  return verdict != kVerdictDaemon && is_owner && find_value(arrival_map, ifindex) == nullptr &&
-         insert_value(arrival_map, ifindex, 0);
+  return find_value(arrival_map, ifindex) == nullptr && insert_value(arrival_map, ifindex, 0);
 }
 
 extern "C" [[gnu::section("sk_lookup")]] int overlay_lookup(bpf_sk_lookup* lookup) {

@@ -44,6 +44,11 @@ extern "C" [[gnu::noinline]] int overlay_deliver_frame(__sk_buff* skb, uint32_t 
   return state != nullptr ? deliver_admitted_frame(skb, *state, vni, is_allowed != 0) : kDrop;
 }
 
+extern "C" [[gnu::noinline]] int overlay_finish_detour(__sk_buff* skb, uint32_t vni) {
+  State* state = find_value(state_map, 0);
+  return state != nullptr ? finish_detour(skb, *state, vni) : kDrop;
+}
+
 extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
   State* state = find_value(state_map, 0);
   const SteeringDevice* device = find_value(device_map, skb->ifindex);
@@ -89,7 +94,7 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
         overlay_subtract_relayed(skb);
       }
       if (has_detour_address(skb)) {
-        return finish_detour(skb, *state, get_frame_vni(skb, *device));
+        return overlay_finish_detour(skb, get_frame_vni(skb, *device));
       }
       accept_proxy_reply(skb, *state, *device);
       save_tc_index(skb);

@@ -1,8 +1,14 @@
-overlay_embed_bpf(verifier_test)
+overlay_embed_bpf(packet_observer verifier_test)
 overlay_add_test(verifier_test SOURCES verifier_test.cc LIBRARIES overlay_adopt)
 set_tests_properties(verifier_test PROPERTIES LABELS system)
 
+add_executable(packet_observer packet_observer.cc)
+target_link_libraries(packet_observer PRIVATE overlay_bridge)
+set_target_properties(packet_observer PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+
 include(../harness/fleet_tests.cmake)
+add_fleet_tests(fast_path test_packet_fields.py)
 add_fleet_tests(fast_path test_cutover.py test_open_lanes_lose_nothing_in_a_restart
   test_slow_handover_repeats_no_frame test_cutover_without_receive_packet_steering)
 add_fleet_tests(fast_path test_address_resolution.py
@@ -27,4 +33,5 @@ set(pytest_command env PYTHONPATH=${PROJECT_SOURCE_DIR}/tests
   /usr/bin/python3 -B -m pytest -q -p no:cacheprovider)
 add_lab_tests(fast_path test_debian_kernels.py test_cutover_on_linux_6_1
   test_cutover_on_linux_6_12 test_devices_of_linux_6_1 test_devices_of_linux_6_12
+  test_packet_fields_on_linux_6_1 test_packet_fields_on_linux_6_12
   test_rules_on_linux_6_1 test_verifier_of_linux_6_1 test_verifier_of_linux_6_12)

@@ -44,3 +44,11 @@ def test_devices_of_linux_6_1():
 
 def test_devices_of_linux_6_12():
     run_tests("6.12", "debian_cases.py")
+
+
+def test_packet_fields_on_linux_6_1():
+    run_tests("6.1", "test_packet_fields.py")
+
+
+def test_packet_fields_on_linux_6_12():
+    run_tests("6.12", "test_packet_fields.py")

@@ -35,6 +35,7 @@ inline int pass_to_daemon(__sk_buff* skb, State& state, uint32_t vni, Slot& sour
   if (!is_group_address(addresses.destination)) {
     return punt_frame(skb, state, vni, addresses, source.relay_ifindex);
   }
+  record_class(skb, vni);
   if (annotation != 0) {
     annotate_frame(skb, annotation);
   }

@@ -150,7 +150,7 @@ inline int punt_packet(__sk_buff* skb, State& state, const TunnelPacket& packet,
     punt_datagram_run(skb, packet);
   }
   if (is_run || !is_control_message(packet.get_udp())) {
-    record_punt(packet);
+    record_punt(packet.get_source(), packet.get_source_port(), packet.is_geneve);
   }
   const uint32_t packet_count = skb->gso_size != 0 && skb->gso_segs != 0 ? skb->gso_segs : 1;
   const uint32_t mark = select_segmenter_mark(skb, state, packet, packet_count);

@@ -1,10 +1,11 @@
 // The tc filter for an uplink's egress. overlayd's sockets and the classifier give their packets
-// different hashes, priorities and IP identifications. Behind this filter, those depend only on the
-// peer and the lane, as a kernel VXLAN device's depend on no sender.
+// different hashes, priorities and IP identifications. Behind this filter, none of those depends
+// on the sender.
 #include <linux/pkt_cls.h>
 #include <linux/pkt_sched.h>
 
-#include "bridge/fast_path/inner_frame.h"
+#include "bridge/fast_path/eligibility_maps.h"
+#include "bridge/fast_path/frame_classes.h"
 #include "bridge/fast_path/lane_hash.h"
 #include "bridge/steering_maps.h"
 
@@ -22,6 +23,7 @@ constexpr uint32_t kFilteredIndex = 0x0800;
 struct FragmentFields {
   uint32_t hash;
   uint32_t identification;
+  FrameClass frame_class;
 };
 
 }  // namespace
@@ -88,6 +90,28 @@ uint32_t get_socket_priority(uint8_t traffic_class) {
   return kPriorities >> (traffic_class & 0x18) & 0xff;
 }
 
+/// What the host's rules have set on the outer packet outranks the frame's class.
+FrameClass select_class(const __sk_buff* skb, const uint8_t* ip) {
+  FrameClass current = {skb->priority, skb->mark};
+  if (skb->tc_index == kOwnClassIndex) {
+    return current;
+  }
+  current.priority = current.priority != get_socket_priority(ip[1]) ? current.priority : 0;
+  alignas(8) uint8_t header[8];
+  load_bytes(skb, kEthernetHeaderSize + kOuterHeaderSize, header, sizeof header);
+  const bool is_geneve = load_big_endian<uint16_t>(ip + kIpv4HeaderSize + 2) == kGeneveUdpPort;
+  const uint32_t header_size = sizeof header + (is_geneve ? (header[0] & 0x3f) * 4 : 0);
+  InnerFrame frame = {};
+  const bool is_parsed =
+      parse_inner_frame(skb, kEthernetHeaderSize + kOuterHeaderSize + header_size, frame);
+  const FrameClass* recorded = find_value(
+      class_map, hash_frame_flow(frame, is_parsed, load_big_endian<uint32_t>(header + 4) >> 8));
+  return recorded == nullptr
+             ? current
+             : FrameClass{current.priority != 0 ? current.priority : recorded->priority,
+                          current.mark != 0 ? current.mark : recorded->mark};
+}
+
 /// Returns false unless the packet is from a lane's port.
 bool select_fields(const __sk_buff* skb, const uint8_t* ip, FragmentFields& fields) {
   const auto destination = load_big_endian<Ipv4Address>(ip + 16);
@@ -112,7 +136,8 @@ bool select_fields(const __sk_buff* skb, const uint8_t* ip, FragmentFields& fiel
     }
     return false;
   }
-  fields = {hash_lane(destination, source_port), select_identification(skb, ip)};
+  fields = {hash_lane(destination, source_port), select_identification(skb, ip),
+            select_class(skb, ip)};
   if (has_more_fragments) {
     set_value(lane_part_map, key, fields);
   }
@@ -140,9 +165,8 @@ extern "C" [[gnu::section("tc")]] int overlay_lane(__sk_buff* skb) {
   }
   skb->tc_index = kFilteredIndex;
   call_helper<BPF_FUNC_set_hash>(skb, fields.hash);
-  if (skb->priority == get_socket_priority(ip[1])) {
-    skb->priority = 0;
-  }
+  skb->priority = fields.frame_class.priority;
+  skb->mark = fields.frame_class.mark;
   const uint16_t old_word = swap_big_endian(load_big_endian<uint16_t>(ip + 4));
   if (const auto word = swap_big_endian<uint16_t>(fields.identification); word != old_word) {
     store_bytes(skb, kEthernetHeaderSize + 4, &word, sizeof word, 0);

@@ -281,7 +281,8 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
     mark_punt(skb, *tables, packet, admission.period, /*is_follower=*/slot_index != 0);
     return kPunt;
   }
-  datapath::PathDeliveries* deliveries = find_deliveries(packet);
+  datapath::PathDeliveries* deliveries =
+      find_deliveries(packet.get_source(), source_port, packet.is_geneve);
   const int64_t decapsulation_flags = mode == kReceiveDirect && is_parsed &&
                                               may_skip_stack(skb, packet, frame, group, now_ns) &&
                                               get_port_mode(slot_index) == kBypassPath

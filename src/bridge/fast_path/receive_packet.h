@@ -1,6 +1,7 @@
 // The outer headers of a received tunnel packet, and the changes that the classifier makes to them.
 #pragma once
 
+#include "bridge/fast_path/checksums.h"
 #include "bridge/fast_path/eligibility_maps.h"
 #include "bridge/fast_path/receive_maps.h"
 #include "bridge/fast_path/transmit_encapsulation.h"
@@ -12,27 +13,6 @@ inline constexpr uint32_t kVxlanFirstWord = 0x08000000;
 /// Without the option length.
 inline constexpr uint32_t kGeneveFirstWord = 0x00006558;
 inline constexpr uint32_t kGeneveOptionLengthMask = 0x3f000000;
-
-/// Folds a one's-complement sum to 16 bits.
-inline uint16_t fold_sum(uint64_t sum) {
-  sum = (sum & 0xffffffff) + (sum >> 32);
-  sum = (sum & 0xffff) + (sum >> 16);
-  sum = (sum & 0xffff) + (sum >> 16);
-  return (sum & 0xffff) + (sum >> 16);
-}
-
-/// Returns the sum of `kSize` bytes in the byte order of a stored checksum.
-template <size_t kSize>
-uint64_t sum_words(const uint8_t* bytes) {
-  uint64_t sum = 0;
-#pragma unroll
-  for (size_t offset = 0; offset < kSize; offset += 4) {
-    uint32_t word;
-    __builtin_memcpy(&word, __builtin_assume_aligned(bytes + offset, 4), sizeof word);
-    sum += word;
-  }
-  return sum;
-}
 
 /// A global function's parameter cannot have methods.
 struct TunnelHeaders {
@@ -105,16 +85,10 @@ inline bool is_merged_inside_tunnel(const __sk_buff* skb, uint32_t frame_offset)
          load_big_endian<uint16_t>(ip + 4) + kIpv6HeaderSize == ip_size;
 }
 
-/// True if a sender behind a veth pair has left the outer or the inner checksum to an offload. No
-/// helper tells that, but Linux ignores an update of a checksum in such a packet.
+/// True if a sender behind a veth pair has left the outer or the inner checksum to an offload.
 inline bool has_unfinished_checksum(__sk_buff* skb, const TunnelPacket& packet) {
-  const uint32_t offset = packet.udp_offset + 6;
-  const uint16_t original = swap_big_endian(load_big_endian<uint16_t>(packet.get_udp() + 6));
-  uint16_t updated = 0;
-  replace_l4_checksum(skb, offset, 0, 1, sizeof updated);
-  load_bytes(skb, offset, &updated, sizeof updated);
-  store_bytes(skb, offset, &original, sizeof original, 0);
-  return updated == original;
+  return has_checksum_offload(skb, packet.udp_offset + 6,
+                              swap_big_endian(load_big_endian<uint16_t>(packet.get_udp() + 6)));
 }
 
 inline void set_outer_ttl(__sk_buff* skb, const TunnelPacket& packet, uint8_t ttl) {

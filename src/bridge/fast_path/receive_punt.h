@@ -7,21 +7,6 @@
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
 namespace overlay::bridge::bpf {
 
-/// Returns null for a source port that is no lane's, and before the path's first admission.
-inline datapath::PathDeliveries* find_deliveries(const TunnelPacket& packet) {
-  const auto path = ReceivePath::from_port(packet.get_source_port(), packet.is_geneve);
-  return is_lane_port(packet.get_source_port())
-             ? find_value(delivery_map, {packet.get_source(), path.get_worker(), path.get_id()})
-             : nullptr;
-}
-
-/// For every tenant packet that goes to overlayd.
-inline void record_punt(const TunnelPacket& packet) {
-  if (datapath::PathDeliveries* deliveries = find_deliveries(packet)) {
-    deliveries->has_later_punt = 1;
-  }
-}
-
 inline bool has_outstanding_punts(const datapath::FlowGroup& group) {
   return load_once(reinterpret_cast<const uint64_t&>(group.punted_counts)) != 0;
 }

@@ -3,7 +3,9 @@
 #pragma once
 
 #include "bridge/classifier/owner_change.h"
+#include "bridge/fast_path/checksums.h"
 #include "bridge/fast_path/eligibility.h"
+#include "bridge/fast_path/frame_classes.h"
 #include "bridge/fast_path/transmit_encapsulation.h"
 
 namespace overlay::bridge::bpf {
@@ -100,7 +102,7 @@ inline int send_on_route(__sk_buff* skb, datapath::TransmitTables& tables,
                           *headers)) {
     return kDrop;
   }
-  skb->tc_index = 0;
+  skb->tc_index = is_returned ? 0 : kOwnClassIndex;
   return redirect_to_next_hop(skb, *hop);
 }
 
@@ -157,6 +159,7 @@ inline int punt_frame(__sk_buff* skb, State& state, uint32_t vni, const Addresse
   if (tables == nullptr || relay_ifindex == 0) {
     return count_drop(state, kNoPort);
   }
+  record_class(skb, vni);
   // The classifier sends no frame of such a flow, so none can overtake this one.
   if (skb->vlan_present != 0 || (skb->protocol != swap_big_endian(kEtherTypeIpv4) &&
                                  skb->protocol != swap_big_endian(kEtherTypeIpv6))) {
@@ -193,8 +196,9 @@ inline int transmit_frame(__sk_buff* skb, State& state, uint32_t vni, Slot& sour
   if (route == nullptr) {
     return kContinue;
   }
-  const int action =
-      is_supported ? send_on_route(skb, *tables, *route, key, frame, vni, counter) : kContinue;
+  const int action = is_supported && !has_nested_checksum_offload(skb, frame)
+                         ? send_on_route(skb, *tables, *route, key, frame, vni, counter)
+                         : kContinue;
   if (action != kContinue) {
     return action;
   }
