@@ -437,6 +437,16 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     if (!port.link->has_carrier) {
       store_shared(slot.claimed_mac, 0);
     }
+    // An address that a guest has chosen says nothing of the port's next guest, and neither does
+    // the static entry that was written for it.
+    if (slot.mac != 0 && read_port_mark(*port.link, PortMark::kChosenAddress) != 0) {
+      if (get_checked_carrier_id(devices_, port.link->ifindex) !=
+          get_carrier_id(links, *port.link)) {
+        store_shared(slot.is_confirmed, 0);
+        store_shared(slot.claimed_mac, 0);
+      }
+      port.source_macs.erase(slot.mac);
+    }
     // A guest can still send after its VM has left this host.
     if (const auto previous = previous_macs_.find(&slot);
         previous != previous_macs_.end() && !network.vms_by_mac.contains(previous->second)) {

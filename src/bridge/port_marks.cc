@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 
 #include "bridge/vxlan_network.h"
@@ -13,7 +14,8 @@ namespace overlay::bridge {
 namespace {
 
 std::string_view get_prefix(PortMark mark) {
-  return mark == PortMark::kGuestAddress ? "overlay-guest-" : "overlay-tags-";
+  constexpr std::array kPrefixes = {"overlay-guest-", "overlay-tags-", "overlay-chosen-"};
+  return kPrefixes.at(static_cast<size_t>(mark));
 }
 
 std::string make_name(const Link& port, PortMark mark, uint64_t value) {

@@ -4,6 +4,7 @@
 //   overlay-guest-MAC-IFINDEX   The guest's address, if the port's own does not show it.
 //   overlay-tags-HASH-IFINDEX   The tags of the guest's libvirt domain, and the port's carrier ID.
 //                               A domain without tags has it only in a network that accepts them.
+//   overlay-chosen-MAC-IFINDEX  For the agent itself: see adopt/chosen_address.h.
 //
 // A VM's entry outlives its domain until the host's report reaches a controller, and the next
 // domain may have the same address. overlayd therefore gives the entry of a domain only to a port
@@ -22,7 +23,7 @@ class Vm;
 
 namespace overlay::bridge {
 
-enum class PortMark : uint8_t { kGuestAddress, kTagHash };
+enum class PortMark : uint8_t { kGuestAddress, kTagHash, kChosenAddress };
 
 /// Returns 0 if `port` has no such mark.
 uint64_t read_port_mark(const Link& port, PortMark mark);
