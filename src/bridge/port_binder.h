@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "bridge/device_groups.h"
+#include "bridge/fast_path/connection_owner.h"
 #include "bridge/other_bridges.h"
 #include "bridge/port_identity.h"
 #include "bridge/steering.h"
@@ -37,6 +38,8 @@ struct AdoptedVm {
   uint64_t tag_hash = 0;
   std::vector<uint64_t> extra_macs;
   bool is_gateway = false;
+  /// For assign_connections(). Null unless the VM is reported and has a table.
+  std::shared_ptr<policy::ConnectionTable> connections;
 };
 
 struct AdoptedNetwork {

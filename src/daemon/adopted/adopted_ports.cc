@@ -522,7 +522,10 @@ std::optional<bridge::AdoptedNetwork> AdoptedPorts::read_network(Classifier& cla
         .tags = {vm->second.tags().begin(), vm->second.tags().end()},
         .tag_hash = bridge::hash_domain_tags(vm->second, network->second),
         .extra_macs = {vm->second.extra_macs().begin(), vm->second.extra_macs().end()},
-        .is_gateway = vm->second.is_gateway()};
+        .is_gateway = vm->second.is_gateway(),
+        .connections = vm->second.is_reported()
+                           ? host_.data_plane->get_shared_state().connection_tables.find(key)
+                           : nullptr};
     if ((vm->second.is_gateway() || !vm->second.extra_macs().empty()) &&
         adopted->listed_macs.empty()) {
       adopted->listed_macs = list_macs(tables, key.vni);
