@@ -1,6 +1,7 @@
 #include "daemon/adopted/fast_path_monitor.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 namespace overlay::daemon {
 namespace {
@@ -29,7 +30,9 @@ FastPathMonitor::FastPathMonitor(EventLoop& loop, bridge::Steering& steering,
                                  bridge::Netlink& netlink, const bridge::LinkIndex& links,
                                  const bridge::FastPath::Settings& settings,
                                  MtuHandler on_route_mtus)
-    : links_(links),
+    : steering_(steering),
+      netlink_(netlink),
+      links_(links),
       fast_path_(steering, netlink, settings),
       on_route_mtus_(std::move(on_route_mtus)),
       poll_timer_(loop, [this] { poll_kernel(); }),
@@ -41,6 +44,13 @@ FastPathMonitor::FastPathMonitor(EventLoop& loop, bridge::Steering& steering,
 }
 
 void FastPathMonitor::follow_tables(const TableSet& tables) {
+  try {
+    if (steering_.get_owner() == bridge::kOwnerDaemon && fast_path_.get_settings().is_enabled) {
+      stale_entries_.remove_entries(netlink_, links_, tables);
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot remove the static entries of moved VMs: {}", error.what());
+  }
   if (std::exchange(revision_, tables.get_revision()) != tables.get_revision()) {
     fast_path_.set_peers(list_peers(tables, fast_path_.get_settings().host.address));
   }

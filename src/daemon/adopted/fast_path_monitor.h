@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bridge/fast_path/fast_path.h"
+#include "daemon/adopted/stale_tunnel_entries.h"
 #include "daemon/event_loop.h"
 #include "daemon/membership/table_set.h"
 
@@ -27,7 +28,10 @@ class FastPathMonitor {
   void update_paths();
   void poll_kernel();
 
+  const bridge::Steering& steering_;
+  bridge::Netlink& netlink_;
   const bridge::LinkIndex& links_;
+  StaleTunnelEntries stale_entries_;
   bridge::FastPath fast_path_;
   MtuHandler on_route_mtus_;
   std::optional<uint64_t> revision_;
