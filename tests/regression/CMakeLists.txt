@@ -27,8 +27,9 @@ function(add_regression_test script)
     if(NOT ${name}.xfail IN_LIST markers)
       set(configurations CONFIGURATIONS Extended)
     endif()
-  elseif(previous_release_lines AND NOT name MATCHES "^underlay/")
+  elseif(previous_release_lines AND NOT name MATCHES "^(package|underlay)/")
     # Those of underlay/ only compare their rates with that release.
+    # Those of package/ need mmdebstrap and a download.
     list(APPEND labels upgrade)
   elseif(name IN_LIST isolation_names)
     list(APPEND labels isolation)
