@@ -472,7 +472,7 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     interfaces[mac] = vm.interface;
   }
   std::map<int, uint64_t> mac_by_ifindex =
-      identify_ports(ports, interfaces, !network.policy.allows_all());
+      identify_ports(ports, interfaces, network.policy.is_enforced());
 
   std::map<uint64_t, uint32_t> slot_by_mac;
   std::vector<const Link*> reused_ports;
@@ -540,6 +540,9 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
         record_failure(*port.link, [&] {
           flood_multicast_to_port(netlink_, vxlan_network.bridge, *port.link);
         });
+      }
+      if (const auto& connections = network.vms_by_mac.at(mac).connections) {
+        assign_connections(*connections, links, *port.link);
       }
       record_failure(*port.link, [&] { set_identity(slot, port, network, vni, mac); });
       if (slot.is_confirmed != 0 || is_assigned_address(*port.link, mac)) {

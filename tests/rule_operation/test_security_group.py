@@ -294,6 +294,27 @@ def test_connections_follow_migrations_that_hosts_report(fleet):
     assert all(connection.push_message() for connection in connections)
 
 
+def bind_socket(guest, port):
+    with guest.enter_namespace():
+        handle = socket.socket(type=socket.SOCK_DGRAM)
+    handle.bind(("", port))
+    return handle
+
+
+def is_readable(handle, timeout_s):
+    return select.select([handle], [], [], timeout_s)[0] != []
+
+
+def wait_for_datagram(sender, receiver, address):
+    def is_delivered():
+        sender.sendto(b"x", (address, receiver.getsockname()[1]))
+        return is_readable(receiver, 0.1)
+
+    while is_readable(receiver, 0):
+        receiver.recv(1)
+    wait_until(is_delivered, f"a datagram reaches {address}")
+
+
 def test_new_vm_with_the_addresses_of_a_deleted_one_inherits_no_flow(fleet):
     h1, h2, h3 = create_reporting_hosts(fleet, 3, adopted_count=3)
     db = LinuxGuest(h3)
@@ -305,24 +326,6 @@ def test_new_vm_with_the_addresses_of_a_deleted_one_inherits_no_flow(fleet):
                              f"--to={destination_tag}", "--protocol=udp", f"--ports={port}")
     write_domain(h3, db, tags="20")
     wait_for_vm(fleet, db.mac, tags=[20])
-
-    def bind_socket(guest, port):
-        with guest.enter_namespace():
-            handle = socket.socket(type=socket.SOCK_DGRAM)
-        handle.bind(("", port))
-        return handle
-
-    def is_readable(handle, timeout_s):
-        return select.select([handle], [], [], timeout_s)[0] != []
-
-    def wait_for_datagram(sender, receiver, address):
-        def is_delivered():
-            sender.sendto(b"x", (address, receiver.getsockname()[1]))
-            return is_readable(receiver, 0.1)
-
-        while is_readable(receiver, 0):
-            receiver.recv(1)
-        wait_until(is_delivered, f"a datagram reaches {address}")
 
     web = LinuxGuest(h1)
     wait_for_vm(fleet, web.mac)
@@ -364,3 +367,28 @@ def test_new_vm_with_the_addresses_of_a_deleted_one_inherits_no_flow(fleet):
     # Another UUID is all that the agent sees of a replacement between two of its reports.
     successor.index = next(fleet.guest_indexes)
     check_successor(successor, count_additions())
+
+
+def test_successor_inherits_no_flow_if_the_agent_misses_the_deletion(fleet):
+    h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=2)
+    web, db = LinuxGuest(h1), LinuxGuest(h2)
+    wait_for_vm(fleet, web.mac)
+    fleet.run_overlayctl("vm", "set-tags", wait_for_vm(fleet, db.mac)["name"], 20)
+    fleet.run_overlayctl("network", "set", "vni-100", "--stateful=true", "--default=deny",
+                         "--rule=allow:any:20:udp:53", "--rule=allow:20:any:udp:7", "--wait")
+    server = bind_socket(db, 53)
+    with bind_socket(web, 40000) as client:
+        wait_for_datagram(client, server, db.ipv4)
+        wait_for_datagram(server, client, web.ipv4)
+
+    h1.agent.send_signal(signal.SIGSTOP)
+    web.delete_guest()
+    successor = LinuxGuest(h1, mac=web.mac, port=web.port, has_addresses=False)
+    successor.run_shell(f"ip address add {web.ipv4}/24 dev eth0")
+    with bind_socket(successor, 40000) as client, bind_socket(successor, 7) as service:
+        wait_for_datagram(server, service, web.ipv4)
+        server.sendto(b"x", (web.ipv4, 40000))
+        assert not is_readable(client, 0.5)
+        wait_for_datagram(client, server, db.ipv4)
+        wait_for_datagram(server, client, web.ipv4)
+    h1.agent.send_signal(signal.SIGCONT)
