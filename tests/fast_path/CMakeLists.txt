@@ -16,7 +16,7 @@ add_fleet_tests(fast_path test_address_resolution.py
 add_fleet_tests(fast_path test_path_selection.py test_ordinary_firewall_keeps_the_fast_path
   test_frames_follow_routes_and_neighbors)
 add_fleet_tests(fast_path test_virtual_links.py
-  test_forged_tunnel_header_over_a_veth_pair_with_gro)
+  test_forged_tunnel_header_after_gro_is_turned_on)
 
 add_fleet_tests(fast_path test_upgrade.py test_handover_from_the_previous_release
   test_handover_to_the_previous_release)

@@ -97,10 +97,16 @@ void send_frame(uint32_t flow_index) {
                         uint16_t(flow.size - 34),
                         0};
   uint32_t sum = 0;
-  for (int index = 1; index < 11; ++index) sum += words[index];
-  while (sum >> 16) sum = (sum & 0xffff) + (sum >> 16);
+  for (int index = 1; index < 11; ++index) {
+    sum += words[index];
+  }
+  while (sum >> 16) {
+    sum = (sum & 0xffff) + (sum >> 16);
+  }
   words[6] = ~sum;
-  for (uint16_t& word : words) word = htons(word);
+  for (uint16_t& word : words) {
+    word = htons(word);
+  }
   memcpy(frame + 12, words, sizeof words);
   const Payload payload = {kMagic, flow_index, number, float(get_time())};
   memcpy(frame + kPayloadOffset, &payload, sizeof payload);
@@ -147,17 +153,25 @@ void run_sender(int thread_index, int thread_count) {
     }
     queue.pop();
     const Flow& flow = flows[index];
-    for (int count = 0; count < flow.burst; ++count) send_frame(index);
+    for (int count = 0; count < flow.burst; ++count) {
+      send_frame(index);
+    }
     const double next = std::max(time, now - 0.05) + (0.5 + unit(random)) * flow.burst / flow.fps;
-    if (next < flow.end_s) queue.emplace(next, index);
+    if (next < flow.end_s) {
+      queue.emplace(next, index);
+    }
   }
 }
 
 void record_frame(int receiver, const uint8_t* frame, size_t size, double now) {
   Payload payload;
-  if (size < kPayloadOffset + sizeof payload) return;
+  if (size < kPayloadOffset + sizeof payload) {
+    return;
+  }
   memcpy(&payload, frame + kPayloadOffset, sizeof payload);
-  if (payload.magic != kMagic || payload.flow_index >= flows.size()) return;
+  if (payload.magic != kMagic || payload.flow_index >= flows.size()) {
+    return;
+  }
   Flow& flow = flows[payload.flow_index];
   if (guests[receiver].vni != guests[flow.source].vni) {
     ++flow.misdelivered_count;
@@ -169,14 +183,19 @@ void record_frame(int receiver, const uint8_t* frame, size_t size, double now) {
     receiver = flow.destination;
   }
   // A bridge floods unicast for an address that it has not learned.
-  if (flow.destination != -1 && flow.destination != receiver) return;
+  if (flow.destination != -1 && flow.destination != receiver) {
+    return;
+  }
   Arrivals& arrivals = flow.arrivals[receiver];
   arrivals.highest_by_port.resize(flow.port_count, -1);
-  if (arrivals.is_received.size() <= payload.number)
+  if (arrivals.is_received.size() <= payload.number) {
     arrivals.is_received.resize(2 * payload.number + 64);
+  }
   int64_t& highest = arrivals.highest_by_port[payload.number % flow.port_count];
   if (arrivals.is_received[payload.number]) {
-    if (++flow.duplicate_count <= 5) flow.duplicate_times.emplace_back(payload.send_time, now);
+    if (++flow.duplicate_count <= 5) {
+      flow.duplicate_times.emplace_back(payload.send_time, now);
+    }
     return;
   }
   arrivals.is_received[payload.number] = true;
@@ -185,7 +204,9 @@ void record_frame(int receiver, const uint8_t* frame, size_t size, double now) {
   }
   highest = std::max<int64_t>(highest, payload.number);
   const double delay = now - payload.send_time;
-  if (delay > flow.max_delay_s) flow.max_delay_s = delay, flow.max_delay_time = payload.send_time;
+  if (delay > flow.max_delay_s) {
+    flow.max_delay_s = delay, flow.max_delay_time = payload.send_time;
+  }
   if (delay > 0.1) {
     float& maximum = flow.max_delay_by_second[int(payload.send_time)];
     maximum = std::max<float>(maximum, delay);
@@ -199,8 +220,12 @@ void read_tunnel_packets() {
     alignas(cmsghdr) char control[CMSG_SPACE(sizeof(in_pktinfo))];
     msghdr message = {nullptr, 0, &vector, 1, control, sizeof control};
     const ssize_t size = recvmsg(receive_socket, &message, MSG_DONTWAIT);
-    if (size < 0) return;
-    if (size < 22) continue;
+    if (size < 0) {
+      return;
+    }
+    if (size < 22) {
+      continue;
+    }
     const uint32_t address =
         reinterpret_cast<in_pktinfo*>(CMSG_DATA(CMSG_FIRSTHDR(&message)))->ipi_addr.s_addr;
     const uint32_t vni = buffer[4] << 16 | buffer[5] << 8 | buffer[6];
@@ -250,17 +275,23 @@ void print_flow(Flow& flow) {
   for (int receiver = std::max(flow.destination, 0);
        receiver < (flow.destination == -1 ? int(guests.size()) : flow.destination + 1);
        ++receiver) {
-    if (receiver == flow.source || guests[receiver].vni != guests[flow.source].vni) continue;
+    if (receiver == flow.source || guests[receiver].vni != guests[flow.source].vni) {
+      continue;
+    }
     std::vector<bool>& is_received = flow.arrivals[receiver].is_received;
     is_received.resize(flow.send_times.size());
     for (size_t number = 0; number < is_received.size(); ++number, ++expected_count) {
-      if (!is_received[number]) ++lost_count, is_lost[number] = true;
+      if (!is_received[number]) {
+        ++lost_count, is_lost[number] = true;
+      }
     }
   }
   std::vector<std::pair<double, double>> loss_intervals, delays;
   for (size_t number = 0; number < is_lost.size(); ++number) {
     const double time = flow.send_times[number];
-    if (!is_lost[number]) continue;
+    if (!is_lost[number]) {
+      continue;
+    }
     if (!loss_intervals.empty() &&
         (is_lost[number - 1] || time - loss_intervals.back().second < 0.3)) {
       loss_intervals.back().second = time;
@@ -268,7 +299,9 @@ void print_flow(Flow& flow) {
       loss_intervals.emplace_back(time, time);
     }
   }
-  for (const auto& [second, delay] : flow.max_delay_by_second) delays.emplace_back(second, delay);
+  for (const auto& [second, delay] : flow.max_delay_by_second) {
+    delays.emplace_back(second, delay);
+  }
   printf(
       "{\"sent\": %zu, \"expected\": %lu, \"lost\": %lu, \"duplicated\": %lu, \"reordered\": %lu, "
       "\"misdelivered\": %lu, \"write_errors\": %lu, \"max_delay_s\": %.4f, \"max_delay_time\": "
@@ -297,13 +330,17 @@ int main(int, char** arguments) {
     } else {
       Guest guest = {-1};
       std::string mac, address;
-      if (kind == "tap") words >> guest.descriptor;
+      if (kind == "tap") {
+        words >> guest.descriptor;
+      }
       words >> mac >> guest.vni >> address;
-      for (int index = 0; index < 6; ++index)
+      for (int index = 0; index < 6; ++index) {
         guest.mac[index] = std::stoi(mac.substr(3 * index, 2), nullptr, 16);
+      }
       guest.host_address = inet_addr(address.c_str());
-      if (kind == "remote")
+      if (kind == "remote") {
         remote_guests.insert({{guest.host_address, guest.vni}, int(guests.size())});
+      }
       guests.push_back(guest);
     }
   }
@@ -320,5 +357,7 @@ int main(int, char** arguments) {
   std::this_thread::sleep_for(std::chrono::milliseconds(wait_ms));
   is_receiving = false;
   receiver.join();
-  for (Flow& flow : flows) print_flow(flow);
+  for (Flow& flow : flows) {
+    print_flow(flow);
+  }
 }
