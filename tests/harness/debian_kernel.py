@@ -10,7 +10,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness.namespace import BIN_DIRECTORY, run_command, wait_until
+from harness.namespace import BIN_DIRECTORY, SetupError, run_command, wait_until
 
 PACKAGES = {"6.1": "linux-image-cloud-amd64", "6.12": "linux-image-6.12-cloud-amd64"}
 BUILD_SCRIPT = """
@@ -56,10 +56,18 @@ def run_on_debian_kernel(arguments, modules=(), version="6.1", timeout_s=330):
     command = (f"cd {shlex.quote(os.getcwd())}; {command_line}; echo exit status $?; "
                "busybox poweroff -f")
     init_script = INIT_SCRIPT.format(modules=" ".join(modules), command=shlex.quote(command))
-    with tempfile.TemporaryDirectory() as directory:
-        console = boot_guest(Path(directory), init_script, PACKAGES[version], timeout_s)
-    print(console)
-    return int(re.search(r"^exit status (\d+)", console, re.MULTILINE)[1])
+    for _ in range(2):
+        with tempfile.TemporaryDirectory() as directory:
+            console = boot_guest(Path(directory), init_script, PACKAGES[version], timeout_s)
+        print(console)
+        # With several CPUs, QEMU 7.2 can run a stale translation of code that Linux has patched.
+        # Linux then panics at a breakpoint that is no longer in its memory.
+        if not re.search(r"int3: 0000 \[#1\]", console):
+            break
+    status = re.search(r"^exit status (\d+)", console, re.MULTILINE)
+    if not status:
+        raise SetupError("the guest has stopped before the command ended")
+    return int(status[1])
 
 
 def boot_guest(directory, init_script, package, timeout_s):

@@ -41,6 +41,10 @@ function(add_regression_test script)
   if(previous_release_lines)
     set_tests_properties(${test_name} PROPERTIES FIXTURES_REQUIRED previous_release)
   endif()
+  file(STRINGS ${script} guest_lines REGEX QemuGuest)
+  if(guest_lines)
+    set_property(TEST ${test_name} APPEND PROPERTY FIXTURES_REQUIRED guest_image)
+  endif()
   if(name IN_LIST extended_names)
     set_tests_properties(${test_name} PROPERTIES RUN_SERIAL TRUE)
   endif()
@@ -52,6 +56,12 @@ foreach(script IN LISTS scripts)
     add_regression_test(${script} CONTROL)
   endif()
 endforeach()
+
+# A script has no network for the download.
+add_test(NAME regression_guest_image CONFIGURATIONS Extended
+  COMMAND flock ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+    ${PROJECT_SOURCE_DIR}/tests/interop/guest/build-image ${PROJECT_BINARY_DIR}/guest)
+set_tests_properties(regression_guest_image PROPERTIES FIXTURES_SETUP guest_image)
 
 add_test(NAME regression_runner COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
   ${CMAKE_CURRENT_SOURCE_DIR}/test_run.py)
