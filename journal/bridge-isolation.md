@@ -22,8 +22,7 @@ Failures on the way:
 - Linux 7.3 silently skips a store of the last 8 bytes of an IPv6 address. The rule stores all 16. Only the test with IPv6 showed it.
 
 `nf_conntrack_bridge` reassembles and tracks in one hook, so a mask would be tracked too. Measured on 6.1: it leaks without zones, and not with them.
-There the operator's zones do precede the reassembly, so `take-over` refuses a bridge firewall without any. It does not check that they differ, and `overlayd` does not
-repeat the check: with libvirt's filters that dump has thousands of rules, and would follow every transaction.
+There the operator's zones do precede the reassembly, so `take-over` refuses a bridge firewall whose zones do not differ, and `overlayd` [repeats the check](bugs/late-prerouting-chain-unnoticed.md).
 
 ## Ports without the classifier
 

@@ -12,6 +12,7 @@
 #include "adopt/refusal_error.h"
 #include "adopt/underlay_check.h"
 #include "adopt/vxlan_settings.h"
+#include "bridge/fragment_risks.h"
 #include "bridge/port_identity.h"
 #include "bridge/port_marks.h"
 #include "bridge/port_vlans.h"
@@ -19,6 +20,7 @@
 #include "bridge/tunnel_settings.h"
 #include "bridge/tunnel_table.h"
 #include "common/address.h"
+#include "io/firewall/nftables_reader.h"
 #include "wire/udp_port.h"
 
 namespace overlay::adopt {
@@ -41,6 +43,19 @@ bool is_silent_port(const HostView& view, std::span<const Link> links, const Vxl
            return entry.ifindex == port.ifindex &&
                   std::ranges::count(links, entry.mac, &Link::mac) == 0;
          });
+}
+
+std::vector<std::string> list_fragment_problems(std::span<const VxlanNetwork> networks) {
+  std::vector<bridge::NetworkPort> ports;
+  for (const VxlanNetwork& network : networks) {
+    ports.push_back({network.vni, &network.bridge, &network.vxlan_device});
+    for (const Link& port : network.guest_ports) {
+      ports.push_back({network.vni, &network.bridge, &port});
+    }
+  }
+  return bridge::find_fragment_risks(io::firewall::NftablesMonitor().read_chains(),
+                                     /*has_bridge_netfilter=*/false, ports)
+      .problems;
 }
 
 /// The bridge and its ports keep forwarding, so their other settings keep their effect.
@@ -366,6 +381,7 @@ std::vector<std::string> list_take_over_problems(const TakeOverContext& context,
     check.check_guest_ports();
     check.check_remote_entries();
   }
+  std::ranges::move(list_fragment_problems(networks), std::back_inserter(problems));
   std::ranges::move(list_ipsec_problems(context.view), std::back_inserter(problems));
   std::ranges::move(list_arrival_problems(context.view, networks), std::back_inserter(problems));
   for (const std::string& name : context.view.moving_vms) {

@@ -8,6 +8,7 @@
 //   guest -> bridge -> the port of a guest that moves, egress -> the sender's relay -> overlayd
 //
 // During an owner change, VXLAN devices and uplinks divert tenant traffic to a hold device.
+#include "bridge/classifier/fragment_blocks.h"
 #include "bridge/classifier/guest_port.h"
 #include "bridge/classifier/holds.h"
 #include "bridge/classifier/tunnel.h"
@@ -142,6 +143,11 @@ extern "C" [[gnu::noinline]] int overlay_steer_egress(__sk_buff* skb) {
   }
   if (device->role != kRoleSegmenter && is_from_unattached_port(skb, *state, origin)) {
     return hold_unattached_port_frame(skb, *state, vni);
+  }
+  if (const SteeringDevice* guest = device->role == kRoleGuest ? device : origin;
+      state->owner == kOwnerDaemon && guest != nullptr && guest->role == kRoleGuest &&
+      is_blocked_fragment(skb, guest->slot)) {
+    return kDrop;
   }
   switch (device->role) {
     case kRoleTunnel:

@@ -22,11 +22,6 @@ namespace {
 
 using namespace nftables;
 
-/// NF_IP_PRI_CONNTRACK_DEFRAG and NF_IP6_PRI_CONNTRACK_DEFRAG.
-constexpr int kReassemblyPriority = -400;
-/// The mirror's chains have the next higher priorities.
-constexpr int kAddMaskPriority = kReassemblyPriority - 2;
-constexpr int kRemoveMaskPriority = kReassemblyPriority + 1;
 /// Marks a packet that has its mask. No other has this type in a prerouting chain: the IP stack
 /// drops it before the hook, and br_netfilter replaces it with PACKET_HOST until after the hook.
 constexpr uint8_t kMaskedPacketType = PACKET_OTHERHOST;

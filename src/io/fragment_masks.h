@@ -14,6 +14,13 @@
 
 namespace overlay::io {
 
+/// NF_IP_PRI_CONNTRACK_DEFRAG and NF_IP6_PRI_CONNTRACK_DEFRAG.
+inline constexpr int kReassemblyPriority = -400;
+/// The mirror's chains have the next higher priorities.
+inline constexpr int kAddMaskPriority = kReassemblyPriority - 2;
+inline constexpr int kRemoveMaskPriority = kReassemblyPriority + 1;
+inline constexpr int kLastMaskedPriority = kRemoveMaskPriority + 1;
+
 /// No tenant may know it. A datagram whose fragments straddle a change of it is lost.
 using FragmentMaskSeed = std::array<uint64_t, 2>;
 

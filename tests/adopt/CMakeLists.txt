@@ -1,6 +1,6 @@
 overlay_add_test(adopt_test
   SOURCES arrival_order_test.cc device_groups_test.cc identity_test.cc
-    owner_change_test.cc tunnel_mtu_test.cc
+    fragment_risks_test.cc owner_change_test.cc tunnel_mtu_test.cc
     path_selection_test.cc unmanaged_host_test.cc
   LIBRARIES overlay_adopt overlay_wire)
 

@@ -45,6 +45,13 @@ struct FastPathModes {
   bool has_detour[kSlotCount];
 };
 
+/// See classifier/fragment_blocks.h.
+struct FragmentBlocks {
+  uint64_t drop_count;
+  /// By slot.
+  bool is_blocked[kSlotCount];
+};
+
 inline constexpr wire::MacAddress kDetourMac = 0x024f564c4454;
 inline constexpr wire::MacAddress kGroupDetourMac = 0x034f564c4454;
 

@@ -4,8 +4,10 @@
 #include <fmt/format.h>
 
 #include <atomic>
+#include <bitset>
 
 #include "bridge/fast_path/tunnel_detours.h"
+#include "bridge/fragment_risks.h"
 #include "bridge/vxlan_network.h"
 
 namespace overlay::bridge {
@@ -41,6 +43,8 @@ FastPath::FastPath(Steering& steering, Netlink& netlink, const Settings& setting
       settings_(settings),
       modes_(std::static_pointer_cast<FastPathModes>(
           map_array(steering.get_egress_program(), "mode_map", sizeof(FastPathModes)))),
+      fragment_blocks_(std::static_pointer_cast<FragmentBlocks>(
+          map_array(steering.get_egress_program(), "block_map", sizeof(FragmentBlocks)))),
       count_map_(open_map(steering.get_egress_program(), "path_count_map")),
       next_hops_(steering.get_egress_program(), routes_) {}
 
@@ -133,6 +137,10 @@ void FastPath::apply_changes(const LinkIndex& links) {
   bool have_devices_changed = needs_host_devices_ && read_host_devices(links);
   have_devices_changed |= read_device_filters(links);
   select_port_modes(links, have_filters_changed || needs_ports_ ? devices_ : changed_devices);
+  if (have_filters_changed || needs_all_devices_ ||
+      (!invalid_ports_.empty() && may_have_fragment_risks(filters_.get_filters().firewall))) {
+    block_fragments(links);
+  }
   if (needs_all_devices_) {
     // An earlier process has written the modes of other slots.
     for (uint32_t slot_index = 0; slot_index < kSlotCount; ++slot_index) {
@@ -261,6 +269,44 @@ void FastPath::select_port_modes(const LinkIndex& links,
     }
     set_port_mode(device.slot, selection.mode);
   }
+}
+
+void FastPath::block_fragments(const LinkIndex& links) {
+  std::vector<NetworkPort> ports;
+  for (const auto& [ifindex, device] : devices_) {
+    const Link* port = device.role == kRoleGuest ? links.find_link(ifindex) : nullptr;
+    const Link* bridge = port != nullptr ? links.find_link(port->master_ifindex) : nullptr;
+    if (bridge == nullptr) {
+      continue;
+    }
+    ports.push_back({device.vni, bridge, port});
+    if (const Link* tunnel =
+            links.find_link(static_cast<int>(steering_.get_slots()[device.slot].tunnel_ifindex))) {
+      ports.push_back({device.vni, bridge, tunnel});
+    }
+  }
+  const HostFilters& filters = filters_.get_filters();
+  FragmentRisks risks = find_fragment_risks(filters.firewall, filters.has_bridge_netfilter, ports);
+  std::bitset<kSlotCount> is_blocked;
+  for (const auto& [ifindex, device] : devices_) {
+    if (device.role == kRoleGuest && risks.vnis.contains(device.vni)) {
+      is_blocked.set(device.slot);
+    }
+  }
+  for (uint32_t slot_index = 0; slot_index < kSlotCount; ++slot_index) {
+    if (fragment_blocks_->is_blocked[slot_index] != is_blocked[slot_index]) {
+      store_mode<bool>(fragment_blocks_->is_blocked[slot_index], is_blocked[slot_index]);
+    }
+  }
+  fragment_problems_.clear();
+  if (!risks.vnis.empty()) {
+    fragment_problems_.push_back(
+        fmt::format("the bridges of {} networks drop all fragments until then", risks.vnis.size()));
+  }
+}
+
+uint64_t FastPath::get_fragment_drop_count() const {
+  return std::atomic_ref(fragment_blocks_->drop_count).load();
 }
 
 void FastPath::set_port_mode(uint32_t slot_index, FastPathMode mode) {

@@ -82,6 +82,10 @@ class FastPath {
   void extend_bypass(std::chrono::steady_clock::time_point end_time);
 
   FastPathStatus get_status() const;
+  /// See FragmentRisks::problems.
+  const std::vector<std::string>& get_fragment_problems() const { return fragment_problems_; }
+  /// Since the classifier was installed.
+  uint64_t get_fragment_drop_count() const;
   /// Since the classifier was installed. Throws std::runtime_error.
   FastPathCounts get_counts() const;
 
@@ -97,6 +101,7 @@ class FastPath {
   std::map<int, SteeringDevice> read_ports();
   void select_receive_modes();
   void select_port_modes(const LinkIndex& links, const std::map<int, SteeringDevice>& devices);
+  void block_fragments(const LinkIndex& links);
   void set_port_mode(uint32_t slot_index, FastPathMode mode);
   void select_slow_path(const std::string& reason);
 
@@ -105,6 +110,8 @@ class FastPath {
   Settings settings_;
   wire::DscpClasses dscp_classes_{settings_.dscp_values};
   std::shared_ptr<FastPathModes> modes_;
+  std::shared_ptr<FragmentBlocks> fragment_blocks_;
+  std::vector<std::string> fragment_problems_;
   common::FileDescriptor count_map_;
   FilterMonitor filters_;
   ChangeFilter change_filter_{steering_, filters_, *modes_};

@@ -203,9 +203,6 @@ std::optional<std::string> find_port_obstacle(const HostFilters& filters, const 
 /// Returns a chain that can match a frame that `bridge` forwards from `input` to `output`, or null.
 const Chain* find_matching_chain(const HostFilters& filters, const Link& bridge, const Link& input,
                                  const Link& output) {
-  const bool calls_ip_hooks = filters.has_bridge_netfilter ||
-                              bridge.settings.get_integer(IFLA_BR_NF_CALL_IPTABLES) != 0 ||
-                              bridge.settings.get_integer(IFLA_BR_NF_CALL_IP6TABLES) != 0;
   if (filters.firewall.empty()) {
     return nullptr;
   }
@@ -228,7 +225,8 @@ const Chain* find_matching_chain(const HostFilters& filters, const Link& bridge,
       return is_device_hook ? is_device_chain(candidate, hook, has_input ? input : output)
                             : candidate.family == Family::kBridge && candidate.hook == hook;
     });
-    if (chain == nullptr && calls_ip_hooks && !is_device_hook) {
+    if (chain == nullptr && !is_device_hook &&
+        (filters.has_bridge_netfilter || calls_ip_hooks(bridge))) {
       chain = find_chain(bridge, bridge, [&](const Chain& candidate) {
         return candidate.family <= Family::kInet && candidate.hook == hook;
       });
@@ -325,6 +323,11 @@ Selection<ReceiveMode> select_receive_mode(const HostFilters& filters, const Tun
     }
   }
   return selection;
+}
+
+bool calls_ip_hooks(const Link& bridge) {
+  return bridge.settings.get_integer(IFLA_BR_NF_CALL_IPTABLES) != 0 ||
+         bridge.settings.get_integer(IFLA_BR_NF_CALL_IP6TABLES) != 0;
 }
 
 bool needs_detour(const HostFilters& filters, const Link& tunnel) {

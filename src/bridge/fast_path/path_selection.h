@@ -54,6 +54,9 @@ Selection<ReceiveMode> select_receive_mode(const HostFilters& filters, const Tun
                                            bool is_geneve, std::span<const Link> uplinks,
                                            std::span<const wire::Ipv4Address> peers);
 
+/// True if the settings of `bridge` itself make br_netfilter pass its frames to the IP firewall.
+bool calls_ip_hooks(const Link& bridge);
+
 /// True if the VXLAN device `tunnel` has a qdisc or an egress filter.
 bool needs_detour(const HostFilters& filters, const Link& tunnel);
 

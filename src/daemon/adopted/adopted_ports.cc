@@ -605,6 +605,10 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
     }
   }
   update_fast_path(classifier, bound.ifindexes);
+  if (classifier.fast_path && classifier.steering.get_owner() == bridge::kOwnerDaemon) {
+    std::ranges::copy(classifier.fast_path->get_fast_path().get_fragment_problems(),
+                      std::back_inserter(problems));
+  }
   update_record(classifier);
   if (!classifier.record_problem.empty()) {
     problems.push_back(classifier.record_problem);
@@ -867,6 +871,8 @@ void AdoptedPorts::add_counters(CounterMap& counters) const {
   }
   counters["drop_kernel_decapsulated"] += classifier_->steering.get_kernel_frame_count();
   if (classifier_->fast_path) {
+    counters["drop_unsafe_fragment"] +=
+        classifier_->fast_path->get_fast_path().get_fragment_drop_count();
     const bridge::FastPathCounts frames = classifier_->fast_path->get_fast_path().get_counts();
     for (size_t index = 0; index < bridge::kFastPathCounterCount; ++index) {
       counters[bridge::kFastPathCounterNames[index]] += frames.counts[index];

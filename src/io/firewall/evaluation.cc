@@ -56,6 +56,25 @@ class Evaluator {
 
   Evaluation get_result() const { return result_; }
 
+  /// In place of run_base_chain().
+  std::set<uint32_t> list_zones(const std::vector<const Chain*>& chains) {
+    std::set<uint32_t>& zones = zones_.emplace();
+    for (const Chain* chain : chains) {
+      base_chain_ = chain;
+      may_accept_ = false;
+      const bool may_return = run_chain(*chain, /*is_certain=*/true, 0);
+      if (result_.treatment == Treatment::kFiltered) {
+        zones.insert(kUnknownZone);
+        return zones;
+      }
+      if (!may_accept_ && (!may_return || chain->drops_by_default)) {
+        return zones;
+      }
+    }
+    zones.insert(0);
+    return zones;
+  }
+
  private:
   /// How the packets that match a rule leave it.
   struct Exits {
@@ -103,6 +122,13 @@ class Evaluator {
           return {.may_continue = true};
         }
         may_mismatch |= certainty == Certainty::kSometimes;
+      } else if (const auto* constant = std::get_if<Constant>(&expression)) {
+        store_bytes(constant->destination, constant->bytes);
+      } else if (const auto* mapping = std::get_if<Mapping>(&expression)) {
+        apply_mapping(*mapping);
+      } else if (const auto* store = std::get_if<ZoneStore>(&expression)) {
+        store_zone(*store);
+        return {.may_continue = may_mismatch};
       } else if (const auto* jump = std::get_if<Jump>(&expression)) {
         const bool comes_back =
             run_chain(ruleset_.at(jump->chain_index), is_certain && !may_mismatch, depth + 1);
@@ -117,7 +143,7 @@ class Evaluator {
             break;
           case Statement::kDisableTracking:
             disable_tracking(is_certain && !may_mismatch);
-            return {.may_continue = true};
+            return {.may_continue = may_mismatch || !zones_};
           case Statement::kEffect:
             raise_treatment(Treatment::kFiltered);
             return {};
@@ -133,7 +159,7 @@ class Evaluator {
         }
       }
     }
-    if (only_counts) {
+    if (only_counts && !zones_) {
       raise_treatment(Treatment::kFiltered);
     }
     return {.may_continue = true};
@@ -174,6 +200,30 @@ class Evaluator {
     }
   }
 
+  void store_bytes(uint32_t destination, const std::string& bytes) {
+    for (size_t index = 0; index < (bytes.size() + 3) / 4 * 4; ++index) {
+      set_register(destination + index, index < bytes.size() ? bytes[index] : 0, -1);
+    }
+  }
+
+  void apply_mapping(const Mapping& mapping) {
+    for (const auto& [range, value] : mapping.values) {
+      if (test_ranges(registers_, {{range}, false, mapping.source}) == Certainty::kAlways) {
+        return store_bytes(mapping.destination, value);
+      }
+    }
+    load_field({Field::kUnknown, 0, kRegisterSpaceSize, mapping.destination});
+  }
+
+  void store_zone(const ZoneStore& store) {
+    uint16_t zone = 0;
+    if (!zones_ || registers_.known_bits.substr(store.source, sizeof zone) != "\xff\xff") {
+      return raise_treatment(Treatment::kFiltered);
+    }
+    registers_.bytes.copy(reinterpret_cast<char*>(&zone), sizeof zone, store.source);
+    zones_->insert(zone);
+  }
+
   void set_register(size_t offset, int byte, int known_bits) {
     if (offset < kRegisterSpaceSize) {
       registers_.bytes[offset] = static_cast<char>(byte);
@@ -187,12 +237,28 @@ class Evaluator {
   PartialValue registers_ = {std::string(kRegisterSpaceSize, 0),
                              std::string(kRegisterSpaceSize, 0)};
   Evaluation result_;
+  /// Set in list_zones().
+  std::optional<std::set<uint32_t>> zones_;
   size_t rule_count_ = 0;
   /// These belong to one call of run_base_chain().
   const Chain* base_chain_ = nullptr;
   bool may_accept_ = false;
   bool may_drop_ = false;
 };
+
+std::vector<const Chain*> select_chains(const Ruleset& ruleset,
+                                        const std::function<bool(const Chain&)>& is_traversed) {
+  std::vector<const Chain*> chains;
+  for (const Chain& chain : ruleset) {
+    if (chain.hook && is_traversed(chain)) {
+      chains.push_back(&chain);
+    }
+  }
+  std::ranges::sort(chains, {}, [](const Chain* chain) {
+    return std::tuple(chain->hook != Hook::kIngress, *chain->hook, chain->priority);
+  });
+  return chains;
+}
 
 }  // namespace
 
@@ -218,18 +284,10 @@ void PacketDescription::set_output_device(std::string name, int ifindex) {
 Evaluation evaluate_ruleset(const Ruleset& ruleset, const PacketDescription& packet,
                             const std::function<bool(const Chain&)>& is_traversed,
                             bool stops_at_match) {
-  std::vector<const Chain*> chains;
-  for (const Chain& chain : ruleset) {
-    if (chain.hook && is_traversed(chain)) {
-      chains.push_back(&chain);
-    }
-  }
+  const std::vector<const Chain*> chains = select_chains(ruleset, is_traversed);
   if (chains.empty()) {
     return {};
   }
-  std::ranges::sort(chains, {}, [](const Chain* chain) {
-    return std::tuple(chain->hook != Hook::kIngress, *chain->hook, chain->priority);
-  });
   Evaluator evaluator(ruleset, packet, stops_at_match);
   for (const Chain* chain : chains) {
     if (!evaluator.run_base_chain(*chain)) {
@@ -237,6 +295,12 @@ Evaluation evaluate_ruleset(const Ruleset& ruleset, const PacketDescription& pac
     }
   }
   return evaluator.get_result();
+}
+
+std::set<uint32_t> list_zones(const Ruleset& ruleset, const PacketDescription& packet,
+                              const std::function<bool(const Chain&)>& is_traversed) {
+  return Evaluator(ruleset, packet, /*stops_at_match=*/false)
+      .list_zones(select_chains(ruleset, is_traversed));
 }
 
 }  // namespace overlay::io::firewall

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "io/firewall/ruleset.h"
 
@@ -49,5 +50,12 @@ struct Evaluation {
 Evaluation evaluate_ruleset(const Ruleset& ruleset, const PacketDescription& packet,
                             const std::function<bool(const Chain&)>& is_traversed,
                             bool stops_at_match = false);
+
+inline constexpr uint32_t kUnknownZone = UINT32_MAX;
+
+/// Runs the same chains, and returns each zone of connection tracking that one of the packets can
+/// have behind them. It leaves out the packets that are dropped or not tracked.
+std::set<uint32_t> list_zones(const Ruleset& ruleset, const PacketDescription& packet,
+                              const std::function<bool(const Chain&)>& is_traversed);
 
 }  // namespace overlay::io::firewall

@@ -15,6 +15,7 @@
 
 // These conflict with the C library's headers unless they come after them.
 #include <linux/netfilter.h>
+#include <linux/netfilter/nf_conntrack_tuple_common.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nf_tables_compat.h>
 #include <linux/netfilter/nfnetlink.h>
@@ -121,6 +122,8 @@ Load convert_meta_load(uint32_t key) {
       return {Field::kInputName, 0, IFNAMSIZ};
     case NFT_META_OIFNAME:
       return {Field::kOutputName, 0, IFNAMSIZ};
+    case NFT_META_BRI_IIFNAME:
+      return {Field::kInputBridgeName, 0, IFNAMSIZ};
     case NFT_META_IIF:
       return {Field::kInputIfindex, 0, sizeof(uint32_t)};
     case NFT_META_OIF:
@@ -154,6 +157,8 @@ std::optional<Load> convert_load(const std::string& name, const Attribute& data)
     if (base == NFT_PAYLOAD_NETWORK_HEADER || base == NFT_PAYLOAD_TRANSPORT_HEADER) {
       load.field =
           base == NFT_PAYLOAD_NETWORK_HEADER ? Field::kNetworkHeader : Field::kTransportHeader;
+    } else if (base == NFT_PAYLOAD_LL_HEADER) {
+      load.field = Field::kLinkHeader;
     }
     destination = data[NFTA_PAYLOAD_DREG];
   } else if (name == "ct") {
@@ -177,8 +182,6 @@ std::optional<Load> convert_load(const std::string& name, const Attribute& data)
     destination = data[NFTA_NG_DREG];
   } else if (name == "hash") {
     destination = data[NFTA_HASH_DREG];
-  } else if (name == "immediate" && data[NFTA_IMMEDIATE_DREG].get_number() != NFT_REG_VERDICT) {
-    destination = data[NFTA_IMMEDIATE_DREG];
   } else if (name == "bitwise" && data[NFTA_BITWISE_OP].get_number() != NFT_BITWISE_BOOL) {
     destination = data[NFTA_BITWISE_DREG];
   }
@@ -237,15 +240,15 @@ class Reader {
   void read_chains() {
     dump_objects(NFT_MSG_GETTABLE, [&](uint8_t family, const Attribute& table) {
       // The ARP family has no hook for forwarded frames.
-      if (family == NFPROTO_ARP || is_own_table(get_table_name(table)) ||
-          (table[NFTA_TABLE_FLAGS].get_number() & NFT_TABLE_F_DORMANT) != 0) {
+      if (family == NFPROTO_ARP || is_own_table(get_table_name(table))) {
         return;
       }
       if (!kFamilies.contains(family)) {
         throw std::runtime_error(
             fmt::format("interpret family {} of table {}", family, get_table_name(table)));
       }
-      tables_[{family, get_table_name(table)}];
+      tables_[{family, get_table_name(table)}].is_dormant =
+          (table[NFTA_TABLE_FLAGS].get_number() & NFT_TABLE_F_DORMANT) != 0;
     });
     if (tables_.empty()) {
       return;
@@ -272,6 +275,8 @@ class Reader {
     Range range;
     /// In a verdict map.
     std::optional<Expression> verdict;
+    /// In another map.
+    std::string data;
   };
 
   struct Set {
@@ -286,6 +291,8 @@ class Reader {
   };
 
   struct Table {
+    /// Its rules still turn connection tracking on.
+    bool is_dormant = false;
     std::map<std::string, size_t> chain_indexes;
     std::map<std::string, Set> sets;
     std::vector<std::string> rule_messages;
@@ -330,9 +337,11 @@ class Reader {
     Chain& chain = ruleset_.emplace_back();
     chain.description = fmt::format("chain {} of table {} {}", name, kFamilies.at(family).second,
                                     get_table_name(message));
+    chain.name = name;
+    chain.table_name = get_table_name(message);
     chain.family = kFamilies.at(family).first;
     const Attribute hook = message[NFTA_CHAIN_HOOK];
-    if (!hook) {
+    if (!hook || table.is_dormant) {
       return;
     }
     const uint32_t number = hook[NFTA_HOOK_HOOKNUM].get_number();
@@ -400,8 +409,9 @@ class Reader {
         if ((element[NFTA_SET_ELEM_FLAGS].get_number() & NFT_SET_ELEM_INTERVAL_END) != 0) {
           interval_ends.push_back(std::move(value));
         } else {
-          set.elements.push_back(
-              {{value, value}, convert_verdict(table, element[NFTA_SET_ELEM_DATA])});
+          set.elements.push_back({{value, value},
+                                  convert_verdict(table, element[NFTA_SET_ELEM_DATA]),
+                                  element[NFTA_SET_ELEM_DATA].get_value()});
         }
       }
     });
@@ -448,6 +458,7 @@ class Reader {
     for (const Attribute& expression : message[NFTA_RULE_EXPRESSIONS].list_children()) {
       const std::string name = expression[NFTA_EXPR_NAME].get_text();
       const Attribute data = expression[NFTA_EXPR_DATA];
+      ruleset_[chain->second].uses_tracking |= name == "ct" || name == "connlimit";
       if (const auto last = kLastAttributes.find(name);
           last == kLastAttributes.end() || data.has_child_above(last->second)) {
         rule.emplace_back(Statement::kEffect);
@@ -489,10 +500,18 @@ class Reader {
       }
       return false;
     } else {
+      Mapping mapping = {.source = match.source, .destination = destination.get_register()};
       for (const Element& element : set.elements) {
         match.ranges.push_back(element.range);
+        if (destination) {
+          mapping.values.emplace_back(element.range, element.data);
+        }
       }
       rule.emplace_back(std::move(match));
+      if (destination) {
+        rule.emplace_back(std::move(mapping));
+      }
+      return true;
     }
     if (destination) {
       rule.emplace_back(Load{Field::kUnknown, 0, kRegisterSpaceSize, destination.get_register()});
@@ -515,6 +534,12 @@ class Reader {
       rule.emplace_back(
           Bitwise{data[NFTA_BITWISE_MASK].get_value(), data[NFTA_BITWISE_XOR].get_value(),
                   data[NFTA_BITWISE_SREG].get_register(), data[NFTA_BITWISE_DREG].get_register()});
+    } else if (name == "ct" && data[NFTA_CT_KEY].get_number() == NFT_CT_ZONE &&
+               data[NFTA_CT_DIRECTION].get_payload() != make_bytes(uint8_t{IP_CT_DIR_REPLY})) {
+      rule.emplace_back(ZoneStore{data[NFTA_CT_SREG].get_register()});
+    } else if (name == "immediate" && data[NFTA_IMMEDIATE_DREG].get_number() != NFT_REG_VERDICT) {
+      rule.emplace_back(Constant{data[NFTA_IMMEDIATE_DATA].get_value(),
+                                 data[NFTA_IMMEDIATE_DREG].get_register()});
     } else if (name == "immediate") {
       if (std::optional<Expression> verdict = convert_verdict(table, data[NFTA_IMMEDIATE_DATA])) {
         rule.push_back(*std::move(verdict));

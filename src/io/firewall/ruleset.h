@@ -12,10 +12,12 @@ namespace overlay::io::firewall {
 
 enum class Field : uint8_t {
   kUnknown,
+  kLinkHeader,
   kNetworkHeader,
   kTransportHeader,
   kInputName,
   kOutputName,
+  kInputBridgeName,
   kInputIfindex,
   kOutputIfindex,
   /// An NFPROTO_* byte.
@@ -72,6 +74,23 @@ struct Match {
   uint32_t source = 0;
 };
 
+struct Constant {
+  std::string bytes;
+  uint32_t destination;
+};
+
+/// Loads the value of the range that has the register. A Match for those ranges precedes it.
+struct Mapping {
+  std::vector<std::pair<Range, std::string>> values;
+  uint32_t source;
+  uint32_t destination;
+};
+
+/// Selects the packet's zone of connection tracking, unless it has one.
+struct ZoneStore {
+  uint32_t source;
+};
+
 enum class Statement : uint8_t {
   /// May end the rule, and does nothing else.
   kUnknownMatch,
@@ -89,7 +108,8 @@ struct Jump {
   bool returns = true;
 };
 
-using Expression = std::variant<Load, Bitwise, Match, Statement, Jump>;
+using Expression =
+    std::variant<Load, Bitwise, Match, Constant, Mapping, ZoneStore, Statement, Jump>;
 using Rule = std::vector<Expression>;
 
 enum class Family : uint8_t { kIpv4, kIpv6, kInet, kBridge, kDevice };
@@ -112,13 +132,18 @@ struct DevicePattern {
 struct Chain {
   /// For messages, such as "chain output of table inet filter".
   std::string description;
+  /// Of a chain of nftables.
+  std::string name;
+  std::string table_name;
   Family family = Family::kIpv4;
-  /// Absent if only jumps lead to the chain.
+  /// Absent if only jumps lead to the chain, or its table is dormant.
   std::optional<Hook> hook;
   int priority = 0;
   /// Of an ingress or egress chain. Empty stands for all.
   std::vector<DevicePattern> devices;
   bool drops_by_default = false;
+  /// One of its rules makes Linux track the connections of its family.
+  bool uses_tracking = false;
   std::vector<Rule> rules;
 };
 
