@@ -26,6 +26,12 @@ bool is_witness_marker(const ControlMessage& message) {
   return message.type == MessageType::kMarker && message.is_granted;
 }
 
+/// A VM may have moved to a host that the tables do not list yet, and `finalize` also tests the
+/// pairs that share no network.
+bool needs_no_peer(std::optional<MessageType> type) {
+  return type == wire::kMoveBatch || type == kEchoRequest || type == kEchoReply;
+}
+
 /// For the frame that `error` quotes. Only an IP header shows the size of the whole frame.
 TooBigSignal make_too_big_signal(const UplinkError& error, const wire::TunnelHeader& header) {
   const wire::LinkHeader link = wire::parse_link_header(header.frame);
@@ -72,9 +78,7 @@ ControlHandler::ControlHandler(Context& context, Transmitter& transmitter, Uplin
 void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes frame) {
   const EngineConfig& config = context_.config;
   Peer* peer = tables_.find_peer(packet.source);
-  // A VM may have moved to a host that the tables do not list yet.
-  if (peer == nullptr &&
-      (config.is_starting || wire::peek_message_type(frame) != wire::kMoveBatch)) {
+  if (peer == nullptr && (config.is_starting || !needs_no_peer(wire::peek_message_type(frame)))) {
     ++context_.counters[kDropUnknownSource];
     return;
   }
@@ -87,10 +91,13 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
   if (is_witness_marker(*message)) {
     return;
   }
+  wire::convert_format_sets(*message);
+  if (peer == nullptr && message->type != wire::kMoveBatch) {
+    return handle_echo(packet, *std::move(message));
+  }
   if (peer == nullptr) {
     peer = &tables_.get_or_add_peer(packet.source);
   }
-  wire::convert_format_sets(*message);
   const MessageRole role = get_role(message->type);
   if (config.is_starting && role != MessageRole::kReply &&
       message->type != protocol::kWitnessRequest &&
@@ -147,6 +154,19 @@ void ControlHandler::handle_packet(const InboundPacket& packet, wire::Bytes fram
     }
     peer->on_agent_message(*message);
     peer->on_reply(*message);
+  }
+}
+
+void ControlHandler::handle_echo(const InboundPacket& packet, ControlMessage message) {
+  const EngineConfig& config = context_.config;
+  if (message.type == kEchoReply && message.worker != config.worker_index) {
+    if (message.worker < config.worker_count) {
+      observer_.on_redirect(message.worker, packet);
+    }
+  } else if (message.type == kEchoRequest || is_own_reply(message)) {
+    ++context_.counters[kControlReceived];
+    message.reply_format = packet.format;
+    echo_handler_.handle_message(packet, message);
   }
 }
 

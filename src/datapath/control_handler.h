@@ -74,6 +74,8 @@ class ControlHandler {
   MessageRole get_role(wire::MessageType type) const;
   /// True if `reply` answers a request of this process, or of one that handed over to it.
   bool is_own_reply(const wire::ControlMessage& reply) const;
+  /// For an echo whose sender the tables lack. It leaves no state for that host.
+  void handle_echo(const InboundPacket& packet, wire::ControlMessage message);
   void handle_request(Peer& peer, const InboundPacket& packet, const wire::ControlMessage& request);
   void defer_request(DeferredRequest deferred);
   /// True if a much later retransmission waits too, as after a pause of this process.

@@ -28,8 +28,7 @@ void EchoHandler::send_request(wire::Ipv4Address peer, wire::Format format, uint
        .payload = std::vector<uint8_t>(port_index >= kFirstSweepingEchoIndex ? 1 : 0)});
 }
 
-void EchoHandler::on_message(Peer& /*peer*/, const InboundPacket& packet,
-                             const wire::ControlMessage& message) {
+void EchoHandler::handle_message(const InboundPacket& packet, const wire::ControlMessage& message) {
   // An echo must fail where NAT translates the source port, because leases and markers do.
   const uint8_t lane = message.type == kEchoRequest ? message.lane : message.reply_lane;
   if (!wire::is_lane_port(packet.source_port) || packet.source_port % wire::kLaneCount != lane) {

@@ -25,11 +25,15 @@ class EchoHandler final : private MessageHandler {
   EchoHandler(Context& context, Transmitter& transmitter, ControlHandler& control);
 
   void send_request(wire::Ipv4Address peer, wire::Format format, uint8_t port_index);
+  /// The sender need not be in the tables.
+  void handle_message(const InboundPacket& packet, const wire::ControlMessage& message);
   Replies take_replies() { return std::exchange(replies_, {}); }
 
  private:
-  void on_message(Peer& peer, const InboundPacket& packet,
-                  const wire::ControlMessage& message) override;
+  void on_message(Peer& /*peer*/, const InboundPacket& packet,
+                  const wire::ControlMessage& message) override {
+    handle_message(packet, message);
+  }
 
   Context& context_;
   Transmitter& transmitter_;

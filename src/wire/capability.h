@@ -62,4 +62,8 @@ inline constexpr CapabilitySet kLocalCapabilities =
     to_set(Capability::kPathCounts) | to_set(Capability::kOffloadedPackets) |
     to_set(Capability::kConnectionRules) | to_set(Capability::kPortOffloads);
 
+/// What it tells a controller. A control message has room only for the bits below 24.
+inline constexpr CapabilitySet kHelloCapabilities =
+    kLocalCapabilities | to_set(Capability::kEchoFromAnyHost);
+
 }  // namespace overlay::wire

@@ -1,6 +1,7 @@
 #include "controller/transport/path_check.h"
 
 #include "controller/replica.h"
+#include "wire/capability.h"
 
 namespace overlay::controller {
 namespace {
@@ -18,6 +19,12 @@ constexpr size_t kMaxEchoBatchSize = 128;
 constexpr uint32_t kIdlePeerSampleSize = 8;
 
 }  // namespace
+
+bool can_echo_any_host(const FleetState& state, const std::string& name) {
+  const auto process = state.processes.find(name);
+  return process != state.processes.end() &&
+         wire::has_capability(process->second.capabilities(), wire::Capability::kEchoFromAnyHost);
+}
 
 PathCheck::Result PathCheck::run_round(const std::function<bool()>& is_cancelled) {
   read_hosts();
@@ -68,7 +75,9 @@ void PathCheck::read_hosts() {
       if (entry.host.unmanaged()) {
         continue;
       }
-      hosts_[name] = {.address = entry.host.address(), .is_connected = presence->contains(name)};
+      hosts_[name] = {.address = entry.host.address(),
+                      .is_connected = presence->contains(name),
+                      .echoes_any_host = covers_all_pairs_ && can_echo_any_host(state, name)};
       names_by_address_[entry.host.address()] = name;
     }
   });
@@ -83,8 +92,7 @@ Clock::duration PathCheck::get_echo_timeout() const {
                                                   kMinRollbackTimeout, kMaxEchoTimeout);
 }
 
-// Only the peers with which `name` forms a pair that the check covers.
-std::vector<std::string> PathCheck::find_peers(const std::string& name) const {
+inventory::AddressSet PathCheck::find_listed_peers(const std::string& name) const {
   inventory::AddressSet addresses;
   replica_.read_state([&](const FleetState& state) {
     if (const inventory::HostEntry* entry = state.inventory.find_host(name)) {
@@ -94,6 +102,19 @@ std::vector<std::string> PathCheck::find_peers(const std::string& name) const {
       }
     }
   });
+  return addresses;
+}
+
+// Only the peers with which `name` forms a pair that the check covers.
+std::vector<std::string> PathCheck::find_peers(const std::string& name) const {
+  inventory::AddressSet addresses = find_listed_peers(name);
+  if (hosts_.at(name).echoes_any_host) {
+    for (const auto& [other_name, other] : hosts_) {
+      if (other.echoes_any_host) {
+        addresses.insert(other.address);
+      }
+    }
+  }
   const bool is_selected = host_names_.contains(name);
   std::vector<std::string> names;
   for (const uint32_t address : addresses) {
@@ -179,7 +200,16 @@ void PathCheck::echo_untested_hosts(Clock::duration timeout,
                          std::ranges::all_of(hosts_, [&](const auto& entry) {
                            return host_names_.contains(entry.first) && entry.second.is_connected;
                          });
+  google::protobuf::RepeatedField<uint32_t> further_addresses;
+  for (const auto& [name, host] : hosts_) {
+    if (host.echoes_any_host) {
+      further_addresses.Add(host.address);
+    }
+  }
   for (auto& [name, command] : commands) {
+    if (hosts_.at(name).echoes_any_host) {
+      *command.mutable_reachability()->mutable_further_peer_addresses() = further_addresses;
+    }
     command.mutable_reachability()->set_is_urgent(format_ == wire::kOldFormat);
     command.mutable_reachability()->set_is_shared(is_shared);
     command.mutable_reachability()->set_max_idle_peer_count(
@@ -220,12 +250,22 @@ std::vector<PathCheck::Failure> PathCheck::probe_doubtful_pairs(
     const std::function<bool()>& is_cancelled) {
   std::vector<Failure> failures;
   ProbePlan plan;
+  std::map<std::string, inventory::AddressSet> listed_peers;
+  const auto is_listed = [&](const std::string& name, uint32_t address) {
+    const auto [entry, is_new] = listed_peers.try_emplace(name);
+    if (is_new) {
+      entry->second = find_listed_peers(name);
+    }
+    return entry->second.contains(address);
+  };
   for (const Pair& pair : unverified_pairs_) {
     const uint32_t address = hosts_.at(pair.second).address;
-    if (can_probe(pair.first) && hosts_.at(pair.second).is_connected) {
+    if (can_probe(pair.first) && hosts_.at(pair.second).is_connected &&
+        (!covers_all_pairs_ || is_listed(pair.first, address))) {
       plan[pair.first].push_back(address);
     } else if (can_probe(pair.first)) {
-      // A probe tests one direction, and an absent peer cannot test the other.
+      // A probe needs the peer in the tables, and tests one direction. An absent peer cannot test
+      // the other.
       failures.push_back(
           {pair.first, address, select_symptom(~wire::to_set(format_) & wire::kAllFormats)});
     }

@@ -9,6 +9,9 @@ namespace overlay::controller {
 
 class Replica;
 
+/// False for an overlayd of release 0.5.0 or earlier, which answers only the hosts of its tables.
+bool can_echo_any_host(const FleetState& state, const std::string& name);
+
 /// Covers both directions between each of `host_names` and the managed hosts that share a network
 /// with it or are its witnesses, so that a host without VMs is checked too.
 ///
@@ -35,6 +38,9 @@ class PathCheck {
         sampled_hosts_(std::move(sampled_hosts)),
         first_timeout_(first_timeout) {}
 
+  /// Also covers the pairs that share no network, if both hosts have kEchoFromAnyHost.
+  void cover_all_pairs() { covers_all_pairs_ = true; }
+
   /// Tests the pairs that have not passed in an earlier round. Blocks. The result is undefined if
   /// the round was cancelled.
   Result run_round(const std::function<bool()>& is_cancelled);
@@ -43,6 +49,8 @@ class PathCheck {
   struct Host {
     uint32_t address = 0;
     bool is_connected = false;
+    /// It is tested with every other such host.
+    bool echoes_any_host = false;
   };
   /// Source and destination.
   using Pair = std::pair<std::string, std::string>;
@@ -54,6 +62,8 @@ class PathCheck {
 
   void read_hosts();
   Clock::duration get_echo_timeout() const;
+  /// The hosts that `name` has in its tables, and so can probe.
+  inventory::AddressSet find_listed_peers(const std::string& name) const;
   std::vector<std::string> find_peers(const std::string& name) const;
   std::vector<api::Blocker> find_absent_hosts() const;
   std::vector<api::Blocker> find_fallbacks() const;
@@ -73,6 +83,7 @@ class PathCheck {
   const std::set<std::string> host_names_;
   const std::set<std::string> sampled_hosts_;
   const Clock::duration first_timeout_;
+  bool covers_all_pairs_ = false;
   /// The hosts that have yet to ask their peers. Empty before the first round.
   std::optional<std::set<std::string>> untested_hosts_;
   std::set<Pair> unverified_pairs_;

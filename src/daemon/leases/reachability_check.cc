@@ -45,7 +45,10 @@ std::vector<wire::Ipv4Address> select_echo_peers(const schema::ReachabilityComma
   if (!command.peer_addresses().empty()) {
     return {command.peer_addresses().begin(), command.peer_addresses().end()};
   }
-  const std::set<wire::Ipv4Address> all_peers = find_peers(tables, own_address);
+  std::set<wire::Ipv4Address> all_peers = find_peers(tables, own_address);
+  all_peers.insert(command.further_peer_addresses().begin(),
+                   command.further_peer_addresses().end());
+  all_peers.erase(own_address);
   // Each host starts elsewhere, so that no host is asked by all at once.
   std::vector<wire::Ipv4Address> peers(all_peers.upper_bound(own_address), all_peers.end());
   peers.insert(peers.end(), all_peers.begin(), all_peers.upper_bound(own_address));
