@@ -97,6 +97,11 @@ std::optional<fs::path> find_linked_state_directory(const fs::path& runtime_dire
   return fs::is_symlink(link) ? std::optional(fs::read_symlink(link).parent_path()) : std::nullopt;
 }
 
+bool has_adoption_record(const fs::path& directory) {
+  std::error_code error;
+  return fs::exists(directory / kFileName, error);
+}
+
 std::optional<AdoptionRecord> load_adoption_record(const fs::path& directory) {
   const fs::path path = directory / kFileName;
   if (!fs::exists(path)) {

@@ -42,6 +42,8 @@ std::optional<std::filesystem::path> find_linked_state_directory(
     const std::filesystem::path& runtime_directory);
 /// `directory` is the state directory, or a runtime directory that has the link.
 std::optional<AdoptionRecord> load_adoption_record(const std::filesystem::path& directory);
+/// False also if that cannot be determined.
+bool has_adoption_record(const std::filesystem::path& directory);
 void save_adoption_record(const std::filesystem::path& state_directory,
                           const AdoptionRecord& record);
 void remove_adoption_record(const std::filesystem::path& state_directory);

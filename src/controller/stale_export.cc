@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kMaxListedEditCount = 10;
 
-/// An export that a restore has lost is superseded only by the edits after the recovery.
+/// An export that a restore has lost is superseded by the edits after the recovery.
 uint64_t find_base_revision(const FleetState& state, const schema::InventoryVersion& version) {
   const uint64_t revision = std::min(version.revision(), kMaxReportedCounter);
   const uint64_t history_id = state.histories.find_revision_id(revision);
@@ -26,8 +26,11 @@ void check_export_is_current(const FleetState& state, const schema::InventoryVer
   std::string edits;
   size_t edit_count = 0;
   for (const schema::RequestRecord& record : records) {
-    if (record.is_edit() && record.response().is_changed() &&
-        record.response().revision() > base_revision && ++edit_count <= kMaxListedEditCount) {
+    // The file of a recovery has the lost edits up to its own revision.
+    const bool is_later = record.response().revision() > base_revision ||
+                          record.recovered_revision() > version.revision();
+    if (record.is_edit() && record.response().is_changed() && is_later &&
+        ++edit_count <= kMaxListedEditCount) {
       edits += fmt::format("\n  revision {}: {}", record.response().revision(),
                            record.response().summary());
     }

@@ -173,18 +173,19 @@ bool is_assignment_lost(const HostRollout& host, const schema::Assignment& saved
   return is_ahead_of_store(host, saved);
 }
 
-/// Takes the lowest target of the managed hosts that have rejoined, also for the unmanaged ones.
+/// Takes the lowest stage of the hosts that have rejoined or are unmanaged. The backup's target of
+/// an unmanaged host may have been withdrawn, and no host could tell.
 void derive_fleet_target(Rollout& rollout) {
   std::optional<Stage> lowest;
-  for (const auto& [name, host] : rollout.hosts) {
-    if (host.is_managed && !host.needs_readback) {
+  for (auto& [name, host] : rollout.hosts) {
+    if (!host.is_managed && !rollout.is_finalized) {
+      host.target = STAGE_LEGACY;
+    }
+    if (!host.needs_readback && !host.is_exempt) {
       lowest = std::min(lowest.value_or(host.target), host.target);
     }
   }
-  rollout.fleet_target = lowest.value_or(rollout.fleet_target);
-  for (auto& [name, host] : rollout.hosts) {
-    host.target = host.is_managed ? host.target : rollout.fleet_target;
-  }
+  rollout.fleet_target = lowest.value_or(rollout.is_finalized ? STAGE_CONTRACTED : STAGE_LEGACY);
 }
 
 void change_managed_flag(Rollout& rollout, HostRollout& host, bool is_managed) {
@@ -448,6 +449,9 @@ void Rollout::start_recovery(uint64_t lost_epoch) {
     host.needs_readback = host.is_managed;
     host.is_read_back = false;
     host.target = host.is_managed ? host.stage : host.target;
+  }
+  if (!is_recovering()) {
+    derive_fleet_target(*this);
   }
 }
 

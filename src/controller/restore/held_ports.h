@@ -7,12 +7,14 @@
 
 namespace overlay::controller {
 
-/// Stores the ports of `hello` during a recovery, unless the host has named newer ones.
+/// Stores the ports and the own entry of `hello` during a recovery, unless the host has named newer
+/// ones.
 void record_held_ports(const schema::Hello& hello, Decision& decision);
 
 /// Returns `edit`, which ends a recovery, with the additions, moves and removals that its hosts'
-/// reports would cause. Returns it unchanged if those would make the recovery fail.
+/// reports would cause. Leaves out each one that would make the recovery fail, with a warning in
+/// `response`.
 schema::InventoryEdit merge_held_ports(const Decision& decision, const Presence& presence,
-                                       const schema::InventoryEdit& edit);
+                                       schema::InventoryEdit edit, api::ChangeResponse& response);
 
 }  // namespace overlay::controller

@@ -4,7 +4,7 @@
 #include <functional>
 #include <set>
 
-#include "schema/host_api.pb.h"
+#include "protocol/membership/held_port.h"
 #include "wire/udp_port.h"
 
 namespace overlay::daemon {
@@ -143,24 +143,19 @@ bool TableSet::has_unmanaged_peer() const {
 void TableSet::add_held_ports(schema::Hello& hello) const {
   const auto host = std::ranges::find_if(
       hosts_, [&](const auto& entry) { return entry.second.name() == hello.host_name(); });
-  if (host == hosts_.end() || !host->second.reports_ports()) {
+  if (host == hosts_.end()) {
+    return;
+  }
+  *hello.mutable_held_host() = host->second;
+  if (!host->second.reports_ports()) {
     return;
   }
   schema::PortReport& report = *hello.mutable_held_ports();
   for (const auto& [key, vm] : vms_) {
     const uint32_t address =
         vm.next_host_address() != 0 ? vm.next_host_address() : vm.host_address();
-    if (address != host->first || vm.port_type() != schema::PORT_TYPE_ADOPTED) {
-      continue;
-    }
-    schema::ReportedPort& port = *report.add_ports();
-    port.mutable_vm()->set_vni(vm.vni());
-    port.mutable_vm()->set_mac(vm.mac());
-    port.set_interface(vm.interface());
-    port.set_guest_mtu(vm.guest_mtu());
-    if (vm.is_reported()) {
-      *port.mutable_tags() = vm.tags();
-      *port.mutable_tag_names() = vm.reported_tag_names();
+    if (address == host->first && vm.port_type() == schema::PORT_TYPE_ADOPTED) {
+      *report.add_ports() = protocol::make_held_port(vm);
     }
   }
 }

@@ -24,7 +24,7 @@ class TableSet {
   schema::TableUpdate apply_resumption(schema::TableUpdate update);
   schema::TableUpdate make_snapshot() const;
   void add_retired_moves(schema::TableUpdate& update) const;
-  /// Sets Hello.held_ports for the host that `hello` names.
+  /// Sets Hello.held_host and Hello.held_ports for the host that `hello` names.
   void add_held_ports(schema::Hello& hello) const;
   /// True if `update` is a snapshot that would change nothing.
   bool is_repeated_by(const schema::TableUpdate& update) const;
