@@ -169,7 +169,14 @@ class Adoption {
     }
     // No peer can get a Geneve lease before the host is managed.
     set_boot_gate_enabled(options_.paths.runtime_directory, true);
-    options_.set_managed(true);
+    try {
+      options_.set_managed(true);
+    } catch (const RefusalError&) {
+      if (!is_adopted && !view_.is_managed) {
+        undo_take_over(state_directory);
+      }
+      throw;
+    }
     return is_adopted ? std::nullopt : std::optional(wait_for_owner_change(make_change_options()));
   }
 
@@ -186,17 +193,26 @@ class Adoption {
       }
     }
     check_problems(problems);
-    const bool is_owned_by_daemon = steering_ && steering_->get_owner() == bridge::kOwnerDaemon;
-    const bool was_adopted = is_owned_by_daemon || view_.is_managed;
     close_kept_sockets();
     options_.set_managed(false);
+    return return_to_kernel(std::move(entry_lock), state_directory);
+  }
+
+ private:
+  /// The host must be unmanaged.
+  std::optional<OwnerChangeResult> return_to_kernel(
+      common::FileDescriptor entry_lock, const std::optional<fs::path>& state_directory) {
+    const bool is_owned_by_daemon = steering_ && steering_->get_owner() == bridge::kOwnerDaemon;
+    const bool was_adopted = is_owned_by_daemon || view_.is_managed;
     std::optional<OwnerChangeResult> result;
     if (steering_ && is_owned_by_daemon) {
+      OwnerChangeOptions change_options = make_change_options();
+      change_options.absent_peers = list_absent_peers();
       remove_learned_tunnel_entries();
       write_tunnel_entries();
       // overlayd has followed the VMs that have moved meanwhile. Toward their old hosts, the
       // kernel's frames would be overtaken by those that follow the agent's next update.
-      give_traffic_to_kernel(*steering_, make_change_options(), [this] {
+      give_traffic_to_kernel(*steering_, change_options, [this] {
         refresh_view();
         write_tunnel_entries();
       });
@@ -221,7 +237,28 @@ class Adoption {
     return result;
   }
 
- private:
+  /// The permission has ended since check_manageable(), as with an abort of the host's rollout.
+  void undo_take_over(const fs::path& state_directory) {
+    try {
+      wait_for_owner_change(make_change_options());
+      common::FileDescriptor entry_lock = acquire_entry_lock();
+      links_ = netlink_.list_links();
+      return_to_kernel(std::move(entry_lock), state_directory);
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(fmt::format(
+          "the host may not become managed, and its hand-back has failed: {}", error.what()));
+    }
+  }
+
+  std::set<uint32_t> list_absent_peers() const {
+    try {
+      return options_.list_absent_hosts();
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("cannot list the absent hosts: {}", error.what());
+      return {};
+    }
+  }
+
   /// While overlayd is down, its device keeper holds its sockets. Peers would hold their frames
   /// for the kernel until the Geneve port is unreachable.
   void close_kept_sockets() const {

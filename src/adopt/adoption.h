@@ -30,11 +30,14 @@ struct AdoptionOptions {
   /// Throws if the controllers would refuse set_managed(true). Changes nothing.
   std::function<void()> check_manageable;
   ListEchoHosts list_echo_hosts;
+  /// The addresses of the managed hosts that no controller hears.
+  std::function<std::set<uint32_t>()> list_absent_hosts;
   /// Asks a controller for the current inventory.
   std::function<HostView()> read_view;
   /// Returns once overlayd has applied the current revision.
   std::function<void()> wait_for_tables;
   /// Records in the inventory whether the host is managed, and waits until that is in effect.
+  /// Throws RefusalError if the controllers refuse to make it managed.
   std::function<void(bool is_managed)> set_managed;
   /// Makes this port the fleet's. Throws RefusalError if another host disagrees.
   std::function<void(uint16_t)> set_vxlan_port;

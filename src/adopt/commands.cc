@@ -125,11 +125,14 @@ ctl::api::ChangeRequest make_managed_request(const Arguments& arguments, bool is
   return request;
 }
 
-void request_precondition(const Arguments& arguments, const ctl::api::ChangeRequest& request) {
+ctl::api::ChangeResponse request_precondition(ctl::OperatorClient& client,
+                                              const ctl::api::ChangeRequest& request) {
   try {
-    ctl::OperatorClient(arguments.client).make_change(request, /*retries_refusal=*/true);
+    return client.make_change(request, /*retries_refusal=*/true);
   } catch (const ctl::CallError& error) {
-    if (error.get_status().error_code() == grpc::INVALID_ARGUMENT) {
+    if (const grpc::StatusCode code = error.get_status().error_code();
+        code == grpc::INVALID_ARGUMENT || code == grpc::PERMISSION_DENIED ||
+        code == grpc::FAILED_PRECONDITION || code == grpc::ABORTED) {
       throw RefusalError(fmt::format("the host cannot become managed: {}", error.what()));
     }
     throw;
@@ -139,21 +142,24 @@ void request_precondition(const Arguments& arguments, const ctl::api::ChangeRequ
 void check_host_manageable(const Arguments& arguments) {
   ctl::api::ChangeRequest request = make_managed_request(arguments, true);
   request.set_is_dry_run(true);
-  request_precondition(arguments, request);
+  request.set_checks_permission(!arguments.adoption.is_dry_run);
+  ctl::OperatorClient client(arguments.client);
+  request_precondition(client, request);
 }
 
 void set_fleet_vxlan_port(const Arguments& arguments, uint16_t port) {
   ctl::api::ChangeRequest request;
   request.mutable_edit()->mutable_set_vxlan_port()->set_name(arguments.host_name);
   request.mutable_edit()->mutable_set_vxlan_port()->set_port(port);
-  request_precondition(arguments, request);
+  ctl::OperatorClient client(arguments.client);
+  request_precondition(client, request);
 }
 
-std::set<uint32_t> list_echo_hosts(const Arguments& arguments) {
+std::set<uint32_t> list_managed_hosts(const Arguments& arguments, bool is_connected) {
   const ctl::api::FleetStatus status = ctl::OperatorClient(arguments.client).get_membership();
   std::set<uint32_t> addresses;
   for (const ctl::api::HostState& host : status.hosts()) {
-    if (host.is_managed() && host.is_connected()) {
+    if (host.is_managed() && host.is_connected() == is_connected) {
       addresses.insert(common::parse_ipv4(host.address()).value_or(0));
     }
   }
@@ -182,7 +188,9 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
     adoption.set_uses_clsact(record->hook_type == bridge::HookType::kClsact);
   }
   ctl::api::WaitRequest wait;
-  const ctl::api::ChangeResponse response = client.make_change(request, /*retries_refusal=*/true);
+  const ctl::api::ChangeResponse response =
+      is_managed ? request_precondition(client, request)
+                 : client.make_change(request, /*retries_refusal=*/true);
   for (const std::string& warning : response.warnings()) {
     spdlog::warn("{}", warning);
   }
@@ -194,9 +202,11 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
   if (is_managed) {
     // An overlayd that restarts on tables which call it unmanaged keeps no receipts for its peers.
     wait.add_required_hosts(arguments.host_name);
-    // A peer with older tables learns of the adoption from this host.
-    wait.add_hosts(arguments.host_name);
+  } else {
+    *wait.mutable_hosts() = response.affected_hosts();
   }
+  // A peer with older tables learns of an adoption from this host.
+  wait.add_hosts(arguments.host_name);
   client.wait_until(wait);
 }
 
@@ -238,7 +248,8 @@ void run_adoption_command(const Arguments& arguments, decltype(take_over_host) c
   }
   options.check_manageable = [&] { check_host_manageable(arguments); };
   options.set_vxlan_port = [&](uint16_t port) { set_fleet_vxlan_port(arguments, port); };
-  options.list_echo_hosts = [&] { return list_echo_hosts(arguments); };
+  options.list_echo_hosts = [&] { return list_managed_hosts(arguments, /*is_connected=*/true); };
+  options.list_absent_hosts = [&] { return list_managed_hosts(arguments, /*is_connected=*/false); };
   options.wait_for_tables = [&] { wait_for_tables(arguments); };
   options.set_managed = [&](bool is_managed) { set_host_managed(arguments, is_managed); };
   const std::optional<OwnerChangeResult> result = command(view, options);

@@ -114,13 +114,14 @@ bool is_daemon_running(const std::filesystem::path& runtime_directory) {
 }
 
 bool flush_daemon(const std::filesystem::path& runtime_directory,
-                  std::chrono::milliseconds timeout) {
+                  const std::set<uint32_t>& skipped_peers, std::chrono::milliseconds timeout) {
   auto channel = find_daemon(runtime_directory);
   if (!channel) {
     return true;
   }
   daemon::admin::Request request;
-  request.mutable_flush();
+  request.mutable_flush()->mutable_skipped_addresses()->Assign(skipped_peers.begin(),
+                                                               skipped_peers.end());
   std::string error;
   try {
     error = channel->call_daemon(request, timeout).error();

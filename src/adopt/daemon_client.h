@@ -42,8 +42,9 @@ std::optional<daemon::AdminChannel> find_daemon(const std::filesystem::path& run
 /// True for a paused overlayd too.
 bool is_daemon_running(const std::filesystem::path& runtime_directory);
 
-/// True once overlayd has delivered every frame that has reached it, or if it does not run.
+/// True once overlayd has delivered every frame that has reached it, or if it does not run. The
+/// frames for `skipped_peers` do not count.
 bool flush_daemon(const std::filesystem::path& runtime_directory,
-                  std::chrono::milliseconds timeout);
+                  const std::set<uint32_t>& skipped_peers, std::chrono::milliseconds timeout);
 
 }  // namespace overlay::adopt

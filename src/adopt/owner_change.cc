@@ -141,8 +141,9 @@ void give_traffic_to_kernel(Steering& steering, const OwnerChangeOptions& option
     steering.set_owner(bridge::kOwnerKernel);
     return;
   }
-  // The frames for a dead peer would wait in both owners.
-  if (!flush_daemon(options.runtime_directory, kFlushTimeout) && !options.is_forced) {
+  // Only overlayd can send again the frames that a peer has missed.
+  if (!flush_daemon(options.runtime_directory, options.absent_peers, kFlushTimeout) &&
+      !options.is_forced) {
     throw std::runtime_error("the change was cancelled and traffic stays on its old path; retry");
   }
   try {

@@ -17,6 +17,8 @@ struct OwnerChangeOptions {
   std::filesystem::path runtime_directory;
   uint32_t host_address = 0;
   std::set<uint32_t> peers;
+  /// A hand-back does not need their acknowledgements.
+  std::set<uint32_t> absent_peers;
   /// Measured for each peer if absent.
   std::optional<std::chrono::microseconds> path_delay_spread;
   /// Proceeds although frames may be lost or reordered.

@@ -143,6 +143,10 @@ void FleetState::apply_change(const schema::StateChange& change, inventory::Dirt
   for (const std::string& name : change.removed_hosts()) {
     rollout.hosts.erase(name);
     processes.erase(name);
+    adoption_reports.erase(name);
+  }
+  for (const auto& [name, is_adopted] : change.adoption_reports()) {
+    adoption_reports[name] = is_adopted;
   }
   for (const schema::HostRecord& record : change.hosts()) {
     rollout.hosts[record.name()] = decode_host(record);
@@ -166,6 +170,7 @@ void FleetState::apply_change(const schema::StateChange& change, inventory::Dirt
   } else {
     unreported_networks.clear();
     rejoined_addresses.clear();
+    adoption_reports.clear();
   }
   if (change.token_series() != 0) {
     token_series = change.token_series();
@@ -197,6 +202,7 @@ schema::StateChange FleetState::make_snapshot() const {
   snapshot.mutable_unreported_networks()->insert(unreported_networks.begin(),
                                                  unreported_networks.end());
   snapshot.mutable_rejoined_addresses()->Add(rejoined_addresses.begin(), rejoined_addresses.end());
+  snapshot.mutable_adoption_reports()->insert(adoption_reports.begin(), adoption_reports.end());
   *snapshot.mutable_plan() = plan;
   snapshot.set_token_series(token_series);
   snapshot.mutable_requests()->Add(requests.get_records().begin(), requests.get_records().end());

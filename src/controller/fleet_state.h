@@ -58,6 +58,8 @@ struct FleetState {
   std::map<uint32_t, schema::UnreportedNetwork> unreported_networks;
   /// See StateChange.rejoined_addresses.
   std::set<uint32_t> rejoined_addresses;
+  /// See StateChange.adoption_reports. Empty during a recovery, because a backup's are outdated.
+  absl::flat_hash_map<std::string, bool> adoption_reports;
   schema::WavePlan plan;
   /// See StateChange.token_series.
   uint64_t token_series = 0;

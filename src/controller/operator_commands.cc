@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "controller/adoption/owners.h"
 #include "controller/memory_budget.h"
 #include "controller/migration/move_admission.h"
+#include "controller/restore/held_hosts.h"
 #include "controller/restore/held_ports.h"
 #include "controller/restore/recovery_evidence.h"
 #include "controller/restore/rejoin_wait.h"
@@ -109,7 +111,8 @@ class CommandHandler {
     response_.set_revision(state_.inventory.get_revision());
     response_.set_is_dry_run(request_.is_dry_run());
     dispatch(health);
-    response_.set_is_changed(decision_.change.has_inventory() || is_rollout_changed() ||
+    response_.set_is_changed(decision_.change.has_inventory() ||
+                             !decision_.change.held_ports().empty() || is_rollout_changed() ||
                              decision_.plan->state() != state_.plan.state() ||
                              decision_.plan->period() != state_.plan.period());
     if (!decision_.audit_log.events().empty()) {
@@ -134,7 +137,11 @@ class CommandHandler {
   void dispatch(const HealthMonitor& health) {
     switch (request_.kind_case()) {
       case api::ChangeRequest::kEdit:
-        return edit_inventory(merge_held_ports(decision_, presence_, request_.edit()));
+        if (const auto& removal = request_.edit().remove_hosts();
+            state_.lost_revision != 0 && removal.with_vms()) {
+          return record_evictions(removal.names(), decision_);
+        }
+        return edit_inventory(reconcile_edit());
       case api::ChangeRequest::kSetStage:
         return set_stage(request_.set_stage());
       case api::ChangeRequest::kRollBack:
@@ -359,6 +366,22 @@ class CommandHandler {
     }
   }
 
+  /// The request's edit, with what the hosts know better than a file.
+  schema::InventoryEdit reconcile_edit() {
+    schema::InventoryEdit edit = request_.edit();
+    if (state_.lost_revision != 0) {
+      return edit.has_replace() ? merge_held_ports(decision_, presence_, std::move(edit), response_)
+                                : edit;
+    }
+    if (edit.has_replace()) {
+      keep_owners(state_, *edit.mutable_replace(), response_);
+    } else if (edit.has_set_managed() && request_.keeps_owner() &&
+               (!request_.is_daemon_stopped() || presence_.contains(edit.set_managed().name()))) {
+      check_owner_kept(state_, edit.set_managed());
+    }
+    return edit;
+  }
+
   void edit_inventory(const schema::InventoryEdit& edit) {
     const bool is_eviction = edit.has_remove_hosts() && edit.remove_hosts().with_vms();
     const bool is_recovery = state_.lost_revision != 0;
@@ -414,7 +437,7 @@ class CommandHandler {
         update_rollout_host(host);
       }
       discard_held_steps(change);
-      pause_emptied_wave(decision_);
+      pause_emptied_wave(decision_, change);
       set_affected_addresses(state_.inventory.find_affected_hosts(change), change);
       set_required_hosts(edit, change);
     }
@@ -613,6 +636,12 @@ ChangeResult decide_request(const api::ChangeRequest& request, const HostDirecto
     schema::RequestRecord& record = *decision.change.add_requests();
     record.set_request_id(request.request_id());
     record.set_is_edit(request.has_edit());
+    if (const schema::InventoryEdit& edit = request.edit();
+        edit.has_replace() && decision.state.lost_revision != 0) {
+      record.set_recovered_revision(edit.replace().has_version()
+                                        ? edit.replace().version().revision()
+                                        : decision.state.lost_revision);
+    }
     record.set_confirms_store(request.has_confirm_store());
     if (request.has_set_stage()) {
       record.set_requested_stage(request.set_stage().stage());

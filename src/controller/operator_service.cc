@@ -59,29 +59,35 @@ Clock::time_point get_change_deadline(const grpc::ServerContext& context) {
                             context.deadline() - std::chrono::system_clock::now(), kMaxChangeTime);
 }
 
-/// The hosts were checked before they contracted, but that may be weeks ago.
-void check_finalize(Replica& replica, const grpc::ServerContext& context,
-                    const std::string& operator_name) {
+/// The hosts were checked before they contracted, but that may be weeks ago. Returns the hosts that
+/// could be tested only with their present peers.
+std::vector<std::string> check_finalize(Replica& replica, const grpc::ServerContext& context,
+                                        const std::string& operator_name) {
   api::ChangeRequest trial;
   trial.mutable_finalize();
   trial.set_is_dry_run(true);
   if (!replica.make_change(trial, operator_name, get_change_deadline(context)).is_changed()) {
-    return;
+    return {};
   }
   std::set<std::string> names;
+  std::vector<std::string> old_release_names;
   replica.read_state([&](const FleetState& state) {
     for (const auto& [name, entry] : state.inventory.get_hosts()) {
       names.insert(name);
+      if (!entry.host.unmanaged() && !can_echo_any_host(state, name)) {
+        old_release_names.push_back(name);
+      }
     }
   });
-  const std::vector<api::Blocker> blockers = PathCheck(replica, wire::kNewFormat, names)
-                                                 .run_round([&] { return context.IsCancelled(); })
-                                                 .blockers;
+  PathCheck check(replica, wire::kNewFormat, names);
+  check.cover_all_pairs();
+  const std::vector<api::Blocker> blockers =
+      check.run_round([&] { return context.IsCancelled(); }).blockers;
   if (context.IsCancelled()) {
     throw RequestError(RequestError::kRetryLater, "the request was cancelled");
   }
   if (blockers.empty()) {
-    return;
+    return old_release_names;
   }
   std::string message =
       fmt::format("cannot finalize until every pair of hosts answers in {}", kNewFormatTitle);
@@ -196,8 +202,9 @@ grpc::Status OperatorService::MakeChange(grpc::ServerContext* context,
     if (request->has_report_inventory() && !request->report_inventory().has_version()) {
       return;
     }
+    std::vector<std::string> partly_tested_hosts;
     if (request->has_finalize()) {
-      check_finalize(replica_, *context, operator_name);
+      partly_tested_hosts = check_finalize(replica_, *context, operator_name);
     } else if (request->edit().has_replace()) {
       check_request_memory(inventory::measure_inventory(request->edit().replace()));
       wait_for_rejoins(replica_, [&](const FleetState& state) {
@@ -217,6 +224,12 @@ grpc::Status OperatorService::MakeChange(grpc::ServerContext* context,
     *response = replica_.make_change(*request, operator_name, get_change_deadline(*context));
     if (!request->has_edit()) {
       add_stage_warnings(replica_, *response);
+    }
+    if (!partly_tested_hosts.empty()) {
+      response->add_warnings(
+          fmt::format("with release 0.5.0 or earlier on {}, only the pairs that share a network "
+                      "were tested there",
+                      inventory::describe_names("host", partly_tested_hosts)));
     }
   });
 }
@@ -272,8 +285,14 @@ grpc::Status OperatorService::Wait(grpc::ServerContext* context, const api::Wait
       std::this_thread::sleep_for(tests_formats ? kTelemetryPollInterval : pause);
     }
   };
-  return find_host_client(replica_, *context) ? run_call([&] { wait({}); })
-                                              : serve_call(*context, wait);
+  if (const std::optional<std::string> host_name = find_host_client(replica_, *context)) {
+    return run_call([&] {
+      check_host_wait(*host_name, *request);
+      wait({});
+      remove_foreign_details(*host_name, *response);
+    });
+  }
+  return serve_call(*context, wait);
 }
 
 grpc::Status OperatorService::GetStatus(grpc::ServerContext* context,

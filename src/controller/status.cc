@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/address.h"
+#include "controller/adoption/owners.h"
 #include "controller/adoption/wave_adoption.h"
 #include "controller/membership/supported_releases.h"
 #include "controller/migration/move_admission.h"
@@ -90,6 +91,7 @@ api::HostState make_host_state(const FleetState& state, const Presence& presence
   result.set_rack(record.rack());
   result.set_is_managed(host.is_managed);
   result.set_is_exempt(host.is_exempt);
+  result.set_is_adopted(is_adopted(state, record));
   for (const wire::Format format : wire::kFormats) {
     if (wire::has_format(host.build_formats, format)) {
       result.add_formats(std::string(wire::kFormatInfo[format].name));
@@ -281,9 +283,10 @@ class WaitChecker {
       return;
     }
     // A host of a move must still have the port after a reboot.
-    const auto revision_field = request_.needs_settled_revision() ? &HostProgress::settled_revision
-                                : is_required                     ? &HostProgress::saved_revision
-                                                                  : &HostProgress::applied_revision;
+    const auto revision_field = request_.needs_settled_revision()
+                                    ? &HostProgress::signalled_revision
+                                : is_required ? &HostProgress::saved_revision
+                                              : &HostProgress::applied_revision;
     if (request_.has_revision() && state_.lost_revision != 0 && !request_.skips_absent_hosts()) {
       response_.set_failure("the store was restored; apply the current inventory file");
     } else if (request_.has_revision() && state_.lost_revision == 0 &&
@@ -294,7 +297,8 @@ class WaitChecker {
     if (is_connected) {
       check_ports(name, progress->second);
     }
-    if (!request_.needs_targets() || host.is_exempt) {
+    if (!request_.needs_targets() || host.is_exempt ||
+        (request_.skips_failed_hosts() && is_connected && progress->second.has_blocking_error)) {
       return;
     }
     if ((request_.has_expected_target() && host.target != request_.expected_target()) ||

@@ -126,6 +126,8 @@ void CommandContext::make_change(api::ChangeRequest request) {
   }
   if (std::optional<api::WaitRequest> wait = make_wait_request(request, response)) {
     wait->set_skips_absent_hosts(change_options_.skips_absent_hosts);
+    // A hand-back names the hosts that fail, and goes on with the others.
+    wait->set_skips_failed_hosts(finish_change != nullptr);
     *wait->mutable_required_hosts() = response.required_hosts();
     try {
       get_client().wait_until(*std::move(wait));

@@ -90,12 +90,17 @@ void hand_back_hosts(CommandContext& context) {
   constexpr std::chrono::minutes kWaveTimeout(40);
   api::HostCommandRequest request;
   request.set_max_host_count(1);
+  // The controller awaits a host's command only somewhat longer than its default timeout.
+  request.add_options(fmt::format(
+      "--timeout={}",
+      std::min(context.get_client_options().timeout_seconds, ClientOptions().timeout_seconds)));
   api::HostCommandReport report;
   do {
     const api::HostCommandReport wave =
         call_as_operator(context, &api::FleetApi::Stub::HandBackHosts, request, kWaveTimeout);
     report.set_host_count(report.host_count() + wave.host_count());
     report.mutable_errors()->insert(wave.errors().begin(), wave.errors().end());
+    *report.mutable_manual_hosts() = wave.manual_hosts();
     request.set_last_host_name(wave.last_host_name());
     request.set_max_host_count(
         std::min(request.max_host_count() * kWaveGrowthFactor, kMaxWaveSize));
@@ -107,6 +112,12 @@ void hand_back_hosts(CommandContext& context) {
   context.print_result(
       report, fmt::format("handed back {} of {} hosts\n",
                           report.host_count() - report.errors_size(), report.host_count()));
+  if (!report.manual_hosts().empty()) {
+    fmt::print(stderr,
+               "warning: these hosts do not report their ports, and stay adopted until you run "
+               "'overlay-adopt hand-back' on them: {}\n",
+               fmt::join(report.manual_hosts(), ", "));
+  }
   std::string errors;
   for (const auto& [name, error] : sort_errors(report)) {
     errors += fmt::format("\n  {}: {}", name, error);

@@ -112,6 +112,15 @@ void print_output(const CommandContext& context, const Json& json, const std::st
                     "standard output");
 }
 
+void fill_managed_request(const Arguments& arguments, bool is_managed,
+                          api::ChangeRequest& request) {
+  inventory::validate_name("host", arguments.name);
+  request.mutable_edit()->mutable_set_managed()->set_name(arguments.name);
+  request.mutable_edit()->mutable_set_managed()->set_value(is_managed);
+  request.set_is_daemon_stopped(arguments.is_daemon_stopped);
+  request.set_keeps_owner(true);
+}
+
 class InventoryCommands {
  public:
   InventoryCommands(CommandContext& context, std::shared_ptr<Arguments> arguments)
@@ -219,18 +228,18 @@ class InventoryCommands {
     CLI::App& set = add_edit(group, "set", "Change a host's setting", fill_host_setting);
     set.add_option("--exempt", arguments_->is_exempt, exempt_help);
     set.add_option("--reports-ports", arguments_->reports_ports, reports_help);
-    add_edit(group, "manage", "Mark a host as running overlayd",
-             [](const Arguments& arguments, auto& edit) {
-               edit.mutable_set_managed()->set_name(arguments.name);
-               edit.mutable_set_managed()->set_value(true);
-             });
-    CLI::App& unmanage = context_.add_change_command(
-        group, "unmanage", "Mark a host as running without overlayd",
-        [arguments = arguments_](api::ChangeRequest& request) {
-          inventory::validate_name("host", arguments->name);
-          request.mutable_edit()->mutable_set_managed()->set_name(arguments->name);
-          request.set_is_daemon_stopped(arguments->is_daemon_stopped);
-        });
+    context_
+        .add_change_command(group, "manage", "Mark a host as running overlayd",
+                            [arguments = arguments_](api::ChangeRequest& request) {
+                              fill_managed_request(*arguments, true, request);
+                            })
+        .add_option("name", arguments_->name, "Name of the host")
+        ->required();
+    CLI::App& unmanage =
+        context_.add_change_command(group, "unmanage", "Mark a host as running without overlayd",
+                                    [arguments = arguments_](api::ChangeRequest& request) {
+                                      fill_managed_request(*arguments, false, request);
+                                    });
     unmanage.add_option("name", arguments_->name, "Name of the host")->required();
     unmanage.add_flag("--force", arguments_->is_daemon_stopped,
                       "The host is absent because no overlayd runs on it");

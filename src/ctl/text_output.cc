@@ -160,7 +160,8 @@ std::string format_host_table(const api::FleetStatus& status) {
       {"HOST", "ADDRESS", "RACK", "CONNECTION", "FORMATS", "MAY BE", "TARGET", "EPOCH", "ERROR"}};
   for (const api::HostState& host : status.hosts()) {
     const std::string connection = host.is_connected() ? "connected" : "absent";
-    const std::string unmanaged_kind = host.is_exempt() ? "exempt" : "unmanaged";
+    const std::string unmanaged_kind = fmt::format(
+        "{}{}", host.is_exempt() ? "exempt" : "unmanaged", host.is_adopted() ? ",adopted" : "");
     rows.push_back({host.name(), host.address(), host.rack(),
                     host.is_managed() ? connection : unmanaged_kind,
                     fmt::to_string(fmt::join(host.formats(), ",")),

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "bridge/adoption_record.h"
 #include "common/unix_socket.h"
 #include "daemon/exit_status.h"
 #include "daemon/format_names.h"
@@ -225,12 +226,17 @@ schema::Hello Daemon::make_hello() const {
   hello.set_host_name(config_.name);
   hello.set_address(config_.uplink.address);
   hello.set_incarnation(incarnation_);
-  hello.set_capabilities(wire::kLocalCapabilities);
+  hello.set_capabilities(wire::kHelloCapabilities);
   hello.set_generation(wire::kGeneration);
   hello.set_build_formats(config_.uplink.formats);
   hello.set_software_version(OVERLAY_VERSION);
   hello.set_underlay_mtu(config_.underlay_mtu);
   host_.state.fill_hello(hello);
+  // Saved tables may predate a hand-back during which overlayd was stopped.
+  if (hello.held_host().has_adoption() && !host_.state.has_rejoined() &&
+      !bridge::has_adoption_record(config_.state_directory)) {
+    hello.mutable_held_host()->clear_adoption();
+  }
   return hello;
 }
 
@@ -778,7 +784,7 @@ void Daemon::handle_admin_request(const admin::Request& request,
     case admin::Request::kFreeze:
       return handover_.handle_freeze(request.freeze(), connection);
     case admin::Request::kFlush:
-      return owner_changes_.handle_flush(connection);
+      return owner_changes_.handle_flush(request.flush(), connection);
     case admin::Request::kOwnerChange:
       if (handover_.is_active() && !request.owner_change().has_wait()) {
         return send_error(connection, "a handover is in progress", /*is_retryable=*/true);

@@ -230,7 +230,13 @@ InventoryFile parse_inventory(std::string_view text, const std::string& file_nam
       file.entry_lines[entry] = table.get_raw_table().source().begin.line;
     }
   };
-  read_entries("host", [&](TomlReader& table) { read_host(table, *spec.add_hosts()); });
+  read_entries("host", [&](TomlReader& table) {
+    schema::Host& host = *spec.add_hosts();
+    read_host(table, host);
+    if (!host.unmanaged() && table.get_raw_table().contains("managed")) {
+      spec.add_explicitly_managed_hosts(host.name());
+    }
+  });
   read_entries("network",
                [&](TomlReader& table) { read_network(table, names, *spec.add_networks()); });
   read_entries("vm", [&](TomlReader& table) { read_vm(table, names, *spec.add_vms()); });

@@ -6,11 +6,12 @@
 #include <openssl/sha.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
+#include <thread>
 
 #include "common/address.h"
 #include "common/certificates.h"
 #include "common/file.h"
+#include "controller/adoption/owners.h"
 #include "controller/adoption/wave_adoption.h"
 #include "controller/authentication.h"
 #include "controller/call_status.h"
@@ -25,6 +26,7 @@ using inventory::RequestError;
 
 constexpr std::chrono::seconds kMaxTokenValidity = std::chrono::days(7);
 constexpr auto kChangeTimeout = 10s;
+constexpr auto kReportPollInterval = 20ms;
 /// Longer than the command's own default timeout.
 constexpr auto kCommandTimeout = 90s;
 /// A hand-back detaches up to seven programs for each VM, and Linux waits for an RCU grace period
@@ -91,6 +93,28 @@ schema::Host make_host(const schema::Host& requested) {
   host.set_reports_ports(true);
   inventory::validate_host(host);
   return host;
+}
+
+/// Adds an error for each of `names` that has none, and does not report its hand-back in time.
+void wait_for_hand_back_reports(Replica& replica, std::vector<std::string> names,
+                                api::HostCommandReport& report) {
+  for (const Clock::time_point deadline = Clock::now() + kChangeTimeout; Clock::now() < deadline;
+       std::this_thread::sleep_for(kReportPollInterval)) {
+    replica.synchronize();
+    replica.read_state([&](const FleetState& state) {
+      std::erase_if(names, [&](const std::string& name) {
+        const inventory::HostEntry* entry = state.inventory.find_host(name);
+        return report.errors().contains(name) || entry == nullptr ||
+               !needs_hand_back(state, entry->host);
+      });
+    });
+    if (names.empty()) {
+      return;
+    }
+  }
+  for (const std::string& name : names) {
+    (*report.mutable_errors())[name] = "it is still adopted after its hand-back";
+  }
 }
 
 }  // namespace
@@ -226,14 +250,14 @@ grpc::Status FleetService::HandBackHosts(grpc::ServerContext* context,
     require_operator(*context);
     replica_.synchronize();
     std::vector<std::string> names;
+    std::vector<std::string> manual_names;
     size_t max_vm_count = 0;
     replica_.read_state([&](const FleetState& state) {
-      // Their take-over may still be running. An agent runs the hand-back after it.
-      const std::vector<std::string> due_names = list_due_hosts(state.plan);
-      const std::set<std::string> adopting_names(due_names.begin(), due_names.end());
       for (const auto& [name, entry] : state.inventory.get_hosts()) {
-        if (entry.host.reports_ports() && name > request->last_host_name() &&
-            (entry.host.has_adoption() || adopting_names.contains(name))) {
+        if (!entry.host.reports_ports() && is_adopted(state, entry.host)) {
+          manual_names.push_back(name);
+        } else if (entry.host.reports_ports() && name > request->last_host_name() &&
+                   needs_hand_back(state, entry.host)) {
           names.push_back(name);
           max_vm_count = std::max(max_vm_count, entry.interfaces.size());
         }
@@ -246,7 +270,9 @@ grpc::Status FleetService::HandBackHosts(grpc::ServerContext* context,
     *response =
         run_commands(names, schema::AdoptionCommand::ACTION_HAND_BACK, *request,
                      kCommandTimeout + static_cast<int>(max_vm_count) * kHandBackTimeoutPerVm);
+    wait_for_hand_back_reports(replica_, names, *response);
     response->set_last_host_name(has_more ? names.back() : "");
+    response->mutable_manual_hosts()->Assign(manual_names.begin(), manual_names.end());
   });
 }
 

@@ -34,7 +34,8 @@ bool is_permitted(const FleetState& state, const std::string& name,
   if (!edit.has_set_managed() || edit.set_managed().name() != name) {
     return false;
   }
-  return request.is_dry_run() || edit.set_managed().value() == host.is_managed ||
+  return (request.is_dry_run() && !request.checks_permission()) ||
+         edit.set_managed().value() == host.is_managed ||
          (edit.set_managed().value() ? is_due : may_hand_back);
 }
 
@@ -54,6 +55,23 @@ void check_host_request(const FleetState& state, const std::string& name,
         "the certificate of host '{}' permits only its take-over in its wave of a rollout, and its "
         "hand-back after a rollback to legacy",
         name));
+  }
+}
+
+void check_host_wait(const std::string& name, const api::WaitRequest& request) {
+  if (request.needs_moves() || request.needs_waves() || request.needs_all_ports() ||
+      !request.port_vms().empty() || request.needs_open_formats()) {
+    throw AccessError(fmt::format(
+        "the certificate of host '{}' permits only the waits of its take-over and its hand-back",
+        name));
+  }
+}
+
+void remove_foreign_details(const std::string& name, api::WaitResponse& response) {
+  for (api::Blocker& blocker : *response.mutable_blockers()) {
+    if (blocker.host() != name) {
+      blocker.set_detail("overlayctl status shows an operator the cause");
+    }
   }
 }
 

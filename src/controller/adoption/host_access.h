@@ -17,6 +17,11 @@ std::optional<std::string> find_reporting_host(const grpc::ServerContext& contex
 void check_host_request(const FleetState& state, const std::string& name,
                         const api::ChangeRequest& request);
 
+/// The same for a wait.
+void check_host_wait(const std::string& name, const api::WaitRequest& request);
+/// What blocks another host than `name` can name VMs of any network.
+void remove_foreign_details(const std::string& name, api::WaitResponse& response);
+
 /// All hosts and VNIs, but only the networks' settings and the VMs that are in the host's tables.
 schema::InventorySpec make_host_spec(const FleetState& state, const std::string& name);
 

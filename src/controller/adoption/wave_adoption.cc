@@ -1,21 +1,22 @@
 #include "controller/adoption/wave_adoption.h"
 
+#include "controller/rollout/waves.h"
+
 namespace overlay::controller {
 namespace {
 
 constexpr auto kCommandInterval = std::chrono::milliseconds(500);
 
-bool is_adoptable(const inventory::HostEntry* entry) {
-  return entry != nullptr && entry->host.unmanaged() && entry->host.reports_ports() &&
-         !entry->host.exempt();
-}
-
 }  // namespace
+
+bool is_adoptable(const schema::Host& host) {
+  return host.unmanaged() && host.reports_ports() && !host.exempt();
+}
 
 std::vector<std::string> list_adoptable_hosts(const FleetState& state) {
   std::vector<std::string> names;
   for (const auto& [name, entry] : state.inventory.get_hosts()) {
-    if (is_adoptable(&entry)) {
+    if (is_adoptable(entry.host)) {
       names.push_back(name);
     }
   }
@@ -29,7 +30,7 @@ std::vector<std::string> list_hosts_to_adopt(const FleetState& state,
 
 std::vector<std::string> list_due_hosts(const schema::WavePlan& plan) {
   std::vector<std::string> names;
-  if (plan.unadopted_hosts().empty()) {
+  if (plan.unadopted_hosts().empty() || !is_active(plan)) {
     return names;
   }
   for (int index = 0; index <= static_cast<int>(plan.wave_index()); ++index) {
@@ -47,7 +48,8 @@ std::vector<std::string> list_due_hosts(const schema::WavePlan& plan) {
 void remove_adopted_hosts(const FleetState& state, schema::WavePlan& plan) {
   auto& names = *plan.mutable_unadopted_hosts();
   const auto is_done = [&](const std::string& name) {
-    return !is_adoptable(state.inventory.find_host(name));
+    const inventory::HostEntry* entry = state.inventory.find_host(name);
+    return entry == nullptr || !is_adoptable(entry->host);
   };
   names.erase(std::remove_if(names.begin(), names.end(), is_done), names.end());
 }

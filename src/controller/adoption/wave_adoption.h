@@ -7,13 +7,15 @@
 
 namespace overlay::controller {
 
-/// The unmanaged hosts that report their ports and are not exempt, sorted.
+/// True for an unmanaged host that reports its ports and is not exempt.
+bool is_adoptable(const schema::Host& host);
+/// Those hosts, sorted.
 std::vector<std::string> list_adoptable_hosts(const FleetState& state);
 /// Those, or none if `options` adopt no hosts.
 std::vector<std::string> list_hosts_to_adopt(const FleetState& state,
                                              const schema::WaveOptions& options);
 
-/// Those of WavePlan.unadopted_hosts whose wave has started.
+/// Those of WavePlan.unadopted_hosts whose wave has started. None once the plan has ended.
 std::vector<std::string> list_due_hosts(const schema::WavePlan& plan);
 
 /// Takes the hosts that are no longer adoptable from WavePlan.unadopted_hosts.

@@ -140,6 +140,21 @@ void record_armed_moves(const schema::Hello& hello, Decision& decision) {
   }
 }
 
+/// A replica that still has an agent's earlier stream must not contradict the one with its latest.
+void record_adoption_report(const schema::Hello& hello, bool is_adopted, int64_t join_order,
+                            const HostDirectory& directory, Decision& decision) {
+  const FleetState& state = decision.state;
+  if (const auto report = state.adoption_reports.find(hello.host_name());
+      (report != state.adoption_reports.end() && report->second == is_adopted) ||
+      !is_current_process(state, hello)) {
+    return;
+  }
+  if (const auto agent = directory.get_presence()->find(get_session_key(hello));
+      agent && agent->second.join_order == join_order) {
+    (*decision.change.mutable_adoption_reports())[hello.host_name()] = is_adopted;
+  }
+}
+
 bool lacks_port_offloads(const FleetState& state, const std::string& host_name) {
   const auto host = state.rollout.hosts.find(host_name);
   const auto process = state.processes.find(host_name);
@@ -211,6 +226,7 @@ void HostSessions::update_lag(const Session& session) {
   host.set_applied_revision(status.applied_revision());
   host.set_saved_revision(status.saved_revision());
   host.set_settled_revision(status.settled_revision());
+  host.set_signalled_revision(status.signalled_revision());
 }
 
 // Ticks are counted, not timed, so that a pause of this replica is not blamed on the hosts.
@@ -252,11 +268,13 @@ void HostSessions::admit(const FleetState& state, std::shared_ptr<HostStream> st
 }
 
 void HostSessions::decide_reports(Decision& decision) const {
-  if (decision.lost_revision != 0) {
-    for (const auto& [name, session] : sessions_) {
-      if (!is_agent(session.stream->get_hello()) && session.sent_revision != 0) {
-        record_armed_moves(session.stream->get_hello(), decision);
-      }
+  for (const auto& [name, session] : sessions_) {
+    const schema::Hello& hello = session.stream->get_hello();
+    if (decision.lost_revision == 0 && session.status.has_is_adopted()) {
+      record_adoption_report(hello, session.status.is_adopted(), session.join_order, directory_,
+                             decision);
+    } else if (decision.lost_revision != 0 && !is_agent(hello) && session.sent_revision != 0) {
+      record_armed_moves(hello, decision);
     }
   }
   for (const std::string& name : unconfirmed_hosts_) {

@@ -15,6 +15,8 @@ void set_revisions(HostProgress& progress, const schema::LaggingHost& report,
   progress.applied_revision = raise_revision(report.applied_revision());
   progress.saved_revision = raise_revision(report.saved_revision());
   progress.settled_revision = raise_revision(report.settled_revision());
+  progress.signalled_revision =
+      std::max(progress.settled_revision, raise_revision(report.signalled_revision()));
 }
 
 }  // namespace
@@ -50,7 +52,7 @@ std::optional<Presence::Entry> Presence::find(const std::string& name) const {
     set_revisions(progress, lagging->second, replica.published_revision);
   } else {
     progress.applied_revision = progress.saved_revision = progress.settled_revision =
-        replica.published_revision;
+        progress.signalled_revision = replica.published_revision;
   }
   return Entry(member->first, std::move(progress));
 }

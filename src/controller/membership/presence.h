@@ -21,6 +21,7 @@ struct HostProgress {
   uint64_t applied_revision = 0;
   uint64_t saved_revision = 0;
   uint64_t settled_revision = 0;
+  uint64_t signalled_revision = 0;
   std::string error;
   std::vector<std::string> failed_vms;
   bool omits_failed_vms = false;

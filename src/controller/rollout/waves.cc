@@ -168,19 +168,27 @@ void restore_wave_target(Decision& decision, const std::string& host_name) {
   }
 }
 
-void pause_emptied_wave(Decision& decision) {
+void pause_emptied_wave(Decision& decision, const schema::InventoryChange& change) {
   const WavePlan& plan = *decision.plan;
   if (plan.state() != WavePlan::STATE_RUNNING) {
     return;
   }
   const schema::Wave& wave = plan.waves(static_cast<int>(plan.wave_index()));
-  const auto has_managed_host = [&](const protocol::Rollout& rollout) {
+  const auto has_host = [&](const protocol::Rollout& rollout, const auto& written_hosts) {
     return std::ranges::any_of(wave.hosts(), [&](const std::string& name) {
       const auto host = rollout.hosts.find(name);
-      return host != rollout.hosts.end() && host->second.is_managed;
+      if (host == rollout.hosts.end() || host->second.is_managed) {
+        return host != rollout.hosts.end();
+      }
+      const auto written = std::ranges::find(written_hosts, name, &schema::Host::name);
+      return std::ranges::binary_search(plan.unadopted_hosts(), name) &&
+             is_adoptable(written != written_hosts.end()
+                              ? *written
+                              : decision.state.inventory.find_host(name)->host);
     });
   };
-  if (has_managed_host(decision.state.rollout) && !has_managed_host(*decision.rollout)) {
+  if (has_host(decision.state.rollout, std::vector<schema::Host>()) &&
+      !has_host(*decision.rollout, change.hosts())) {
     pause_waves(decision, fmt::format("no managed host remains in wave {} ({})",
                                       plan.wave_index() + 1, wave.name()));
   }

@@ -70,12 +70,16 @@ void OwnerChangeServer::handle_request(const admin::OwnerChangeRequest& request,
   send_response(connection, {});
 }
 
-void OwnerChangeServer::handle_flush(const AdminConnection& connection) {
+void OwnerChangeServer::handle_flush(const admin::FlushRequest& request,
+                                     const AdminConnection& connection) {
   bridge::PeerSet peers;
   for (const auto& [vni, network] : collect_peers()) {
     for (const auto& [mac, hosts] : network.hosts_by_mac) {
       peers.insert(hosts.begin(), hosts.end());
     }
+  }
+  for (const wire::Ipv4Address address : request.skipped_addresses()) {
+    peers.erase(address);
   }
   const auto pending_count =
       std::make_shared<std::atomic<size_t>>(config_.uplink.worker_count * (peers.size() + 1));

@@ -19,7 +19,7 @@ class OwnerChangeServer {
   /// Throws std::runtime_error for an error response.
   void handle_request(const admin::OwnerChangeRequest& request, const AdminConnection& connection);
   /// Responds once every peer is flushed, and never if that takes too long.
-  void handle_flush(const AdminConnection& connection);
+  void handle_flush(const admin::FlushRequest& request, const AdminConnection& connection);
   void on_connection_closed();
   /// Runs `task` when a started change has released its frames, or at once if there is none. It
   /// replaces the task of an earlier call.

@@ -168,6 +168,7 @@ schema::HostStatus HostState::get_status() const {
   status.set_applied_revision(applied_revision_);
   status.set_saved_revision(std::min(finished_save_.revision, applied_revision_));
   status.set_settled_revision(std::min(settled_revision_, finished_save_.revision));
+  status.set_signalled_revision(settled_revision_);
   status.mutable_moves()->Add(report_.moves.begin(), report_.moves.end());
   status.set_open_formats(report_.open_formats);
   status.set_error(save_error_);
