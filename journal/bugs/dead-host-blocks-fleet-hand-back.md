@@ -6,6 +6,6 @@ Status: fixed. Severity 2. Found at fb0903a8 by an independent model tester of l
 
 **Cause:** The flush before the owner change waited for every peer, and new broadcasts kept frames held for the dead one.
 
-**Fix:** That flush leaves out the managed peers that no controller hears. The owner change itself has a gate for each peer, so only the dead peer's frames wait.
+**Fix:** In the fleet's hand-back, and with `hand-back --skip-absent`, that flush leaves out the managed peers that no controller hears. The owner change itself has a gate for each peer, so only the dead peer's frames wait.
 
 **Test:** `tests/regression/limits/dead-host-blocks-fleet-hand-back.py`.

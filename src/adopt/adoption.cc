@@ -252,7 +252,7 @@ class Adoption {
 
   std::set<uint32_t> list_absent_peers() const {
     try {
-      return options_.list_absent_hosts();
+      return options_.skips_absent_peers ? options_.list_absent_hosts() : std::set<uint32_t>();
     } catch (const std::runtime_error& error) {
       spdlog::warn("cannot list the absent hosts: {}", error.what());
       return {};

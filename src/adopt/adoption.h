@@ -25,6 +25,8 @@ struct AdoptionOptions {
   std::set<uint64_t> ignored_macs;
   /// Proceeds although some traffic will be cut off.
   bool is_forced = false;
+  /// A hand-back needs no acknowledgement from the hosts of `list_absent_hosts`.
+  bool skips_absent_peers = false;
   /// A take-over only checks what it can without a change.
   bool is_dry_run = false;
   /// Throws if the controllers would refuse set_managed(true). Changes nothing.

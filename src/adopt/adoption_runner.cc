@@ -107,8 +107,9 @@ void AdoptionRunner::run_commands(const std::stop_token& stop_token) {
 std::string AdoptionRunner::run_command(const Command& command) const {
   std::vector<std::string> arguments = {
       "/proc/self/exe", command.action() == Command::ACTION_HAND_BACK ? "hand-back" : "take-over"};
-  if (command.action() != Command::ACTION_HAND_BACK &&
-      command.action() != Command::ACTION_TAKE_OVER) {
+  if (command.action() == Command::ACTION_HAND_BACK) {
+    arguments.emplace_back("--skip-absent");
+  } else if (command.action() != Command::ACTION_TAKE_OVER) {
     arguments.emplace_back("--dry-run");
   }
   arguments.insert(arguments.end(), arguments_.begin(), arguments_.end());

@@ -131,7 +131,7 @@ bool flush_daemon(const std::filesystem::path& runtime_directory,
   if (!error.empty()) {
     spdlog::warn(
         "overlayd still holds frames or lacks their acknowledgement, for example for a dead peer "
-        "(--force proceeds): {}",
+        "(--skip-absent or --force proceeds): {}",
         error);
   }
   return error.empty();

@@ -39,7 +39,10 @@ class CommandLine {
                          "An address outside the inventory that needs no connectivity");
     app.add_subcommand("status", "Print who forwards, and the devices that have the classifier")
         ->callback([this] { selected_command_ = run_status; });
-    add_adoption_options(add_command("hand-back", "Give the traffic to the kernel", run_hand_back));
+    CLI::App& hand_back = add_command("hand-back", "Give the traffic to the kernel", run_hand_back);
+    add_adoption_options(hand_back);
+    hand_back.add_flag("--skip-absent", arguments_.adoption.skips_absent_peers,
+                       "Give up the frames for the peers that no controller hears");
     add_hook_options(*app.add_subcommand("wait-for-ports",
                                          "Wait until the libvirt domain on stdin can use its ports")
                           ->callback([this] { selected_command_ = run_wait_for_ports; }));
