@@ -10,6 +10,7 @@
 #include "bridge/tunnel_settings.h"
 #include "common/address.h"
 #include "common/file.h"
+#include "io/bridge_port_filter.h"
 #include "wire/udp_port.h"
 
 namespace overlay::adopt {
@@ -79,6 +80,11 @@ std::optional<SyncResult> HostSync::apply_view(const HostView& view) {
       common::write_all(STDOUT_FILENO, format_fdb_change(change) + "\n", "standard output");
     }
   } else {
+    if (!view.is_managed) {
+      // The boot filter of a host that has rebooted without overlayd. See
+      // daemon/adopted/boot_filter.h.
+      io::BridgePortFilter().remove_tables();
+    }
     set_host_macs(netlink, view, networks);
     for (const VxlanNetwork& network : networks) {
       if (view.networks_by_vni.contains(network.vni)) {

@@ -8,6 +8,7 @@
 #include "bridge/tc_hook.h"
 #include "common/program.h"
 #include "common/system_error.h"
+#include "daemon/adopted/boot_filter.h"
 #include "daemon/adopted/unmanaged_host_barrier.h"
 #include "daemon/build_codecs.h"
 #include "daemon/daemon.h"
@@ -146,7 +147,7 @@ void request_key_reload(const Config& config) {
 }
 
 /// An empty `runtime_directory` stands for that of the configuration, which need not exist.
-void run_gate(const std::filesystem::path& config_file, std::filesystem::path runtime_directory) {
+int run_gate(const std::filesystem::path& config_file, std::filesystem::path runtime_directory) {
   std::optional<Config> config;
   try {
     config = load_config(config_file, wire::get_formats(kBuildCodecs));
@@ -161,7 +162,16 @@ void run_gate(const std::filesystem::path& config_file, std::filesystem::path ru
     config.reset();
   }
   use_owner_for_files(runtime_directory);
+  int exit_status = 0;
+  try {
+    install_boot_filter(config_file, runtime_directory);
+  } catch (const std::runtime_error& error) {
+    // The wait is needed even more if the kernel forwards.
+    spdlog::error("guests may run without their rules until overlayd starts: {}", error.what());
+    exit_status = common::kExitFailure;
+  }
   pass_unmanaged_host_barrier(runtime_directory, config, kBuildCodecs);
+  return exit_status;
 }
 
 int run_command_line(int argc, char** argv) {
@@ -201,7 +211,9 @@ int run_command_line(int argc, char** argv) {
       ->check(CLI::Range(14, 65535))
       ->capture_default_str();
   CLI::App* check = app.add_subcommand("check", "Validate the configuration and its key files");
-  CLI::App* gate = app.add_subcommand("gate", "Wait until a kernel VXLAN host may carry traffic");
+  CLI::App* gate = app.add_subcommand(
+      "gate",
+      "At boot, block the networks with rules, and wait until kernel VXLAN may carry the others");
   std::string runtime_directory;
   gate->add_option("--runtime-directory", runtime_directory,
                    "The one that overlayd last used (default: the configuration's)");
@@ -226,8 +238,7 @@ int run_command_line(int argc, char** argv) {
       return 0;
     }
     if (*gate) {
-      run_gate(config_file, runtime_directory);
-      return 0;
+      return run_gate(config_file, runtime_directory);
     }
     const Config config = load_config(config_file, wire::get_formats(kBuildCodecs));
     if (*status) {

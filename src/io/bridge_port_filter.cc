@@ -224,6 +224,34 @@ void add_input_chain(Batch& batch) {
                NFT_CONTINUE);
 }
 
+/// Drops the frames of every VXLAN device. A port that floods to one enters kNewPorts, so that its
+/// flood does not open it.
+void add_vxlan_device_rules(Batch& batch) {
+  const std::string kind = make_key("vxlan");
+  for (const auto& side :
+       {std::pair(NFT_META_OIFKIND, kInputPort), std::pair(NFT_META_IIFKIND, kOutputPort)}) {
+    batch.add_rule(NFPROTO_BRIDGE, "forward", [&](nl_msg* message) {
+      put_meta_load(message, side.first);
+      put_comparison(message, NFT_CMP_EQ, std::as_bytes(std::span(kind)));
+      put_set_expression(message, {side.second, kAddTo, kNewPorts});
+      put_verdict(message, NF_DROP);
+    });
+  }
+}
+
+/// Replaces the bridge table with one whose forward chain has no rule on ports yet.
+void reset_bridge_table(Batch& batch, const Contents& contents) {
+  reset_adopted_table(batch, NFPROTO_BRIDGE);
+  for (const Set& set : {kAdoptedBridges, kAttachedPorts, kNewPorts, kOpenBridges, kOpenPorts,
+                         kOpenTaps, kAdmittedPorts, kProbedPorts, kFloodMacs}) {
+    add_set(batch, set);
+    replace_elements(batch, set, {});
+  }
+  write_elements(batch, {}, contents);
+  add_forward_hooks(batch);
+  add_input_chain(batch);
+}
+
 }  // namespace
 
 void BridgePortFilter::Contents::add_elements(const Contents& other) {
@@ -281,20 +309,17 @@ bool BridgePortFilter::read_foreign_changes() {
   return is_changed || result != -NLE_AGAIN;
 }
 
-int BridgePortFilter::replace_tables(const Contents& contents) {
-  Batch batch(kAdoptedTableName);
-  reset_adopted_table(batch, NFPROTO_BRIDGE);
-  for (const Set& set : {kAdoptedBridges, kAttachedPorts, kNewPorts, kOpenBridges, kOpenPorts,
-                         kOpenTaps, kAdmittedPorts, kProbedPorts, kFloodMacs}) {
-    add_set(batch, set);
-    replace_elements(batch, set, {});
+void BridgePortFilter::replace_tables(const std::function<void(Batch&)>& add_commands) {
+  const auto run_commands = [&] {
+    Batch batch(kAdoptedTableName);
+    add_commands(batch);
+    return batch.run_commands(get_socket());
+  };
+  int result = run_commands();
+  if (result == -NLE_OPNOTSUPP && std::exchange(can_match_bridge_, false)) {
+    result = run_commands();
   }
-  write_elements(batch, {}, contents);
-  add_forward_hooks(batch);
-  add_forward_rules(batch, can_match_bridge_);
-  add_input_chain(batch);
-  add_fragment_mask_table(batch, contents.fragment_mask_seed);
-  return batch.run_commands(get_socket());
+  check_netlink_result(result, "write the nftables tables that isolate the bridges");
 }
 
 void BridgePortFilter::write_tables(const Contents& contents) {
@@ -314,12 +339,26 @@ void BridgePortFilter::write_tables(const Contents& contents) {
       return;
     }
   }
-  int result = replace_tables(contents);
-  if (result == -NLE_OPNOTSUPP && std::exchange(can_match_bridge_, false)) {
-    result = replace_tables(contents);
-  }
-  check_netlink_result(result, "write the nftables tables that isolate the bridges");
+  replace_tables([&](Batch& batch) {
+    reset_bridge_table(batch, contents);
+    add_forward_rules(batch, can_match_bridge_);
+    add_fragment_mask_table(batch, contents.fragment_mask_seed);
+  });
   contents_ = contents;
+}
+
+void BridgePortFilter::write_boot_table(const Contents& contents, bool has_network_with_rules) {
+  contents_.reset();
+  replace_tables([&](Batch& batch) {
+    reset_bridge_table(batch, contents);
+    if (can_match_bridge_) {
+      add_set_rule(batch, "forward", {{kBridge, kIsIn, kOpenBridges}}, NF_ACCEPT);
+    } else if (!has_network_with_rules) {
+      add_set_rule(batch, "forward", {}, NF_ACCEPT);
+    }
+    add_vxlan_device_rules(batch);
+    add_forward_rules(batch, can_match_bridge_);
+  });
 }
 
 void BridgePortFilter::remove_tables() {

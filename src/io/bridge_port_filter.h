@@ -6,6 +6,7 @@
 // exchanged a frame with such a port, or a complete flood from it has reached no attached port.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 
@@ -45,6 +46,9 @@ class BridgePortFilter {
   /// Also repairs the tables if another writer has changed them. Otherwise equal `contents` cause
   /// no transaction, because ebtables 1.8.9 fails if one is concurrent.
   void write_tables(const Contents& contents);
+  /// Writes the bridge table for the time from a boot until the first write_tables(). No port is
+  /// attached then, so a bridge with a VXLAN device forwards only if `open_bridge_names` has it.
+  void write_boot_table(const Contents& contents, bool has_network_with_rules);
   void remove_tables();
 
  private:
@@ -52,8 +56,9 @@ class BridgePortFilter {
   bool has_table();
   /// True if another socket may have changed a table since the last call.
   bool read_foreign_changes();
-  /// Returns a libnl error code.
-  int replace_tables(const Contents& contents);
+  /// Runs the commands of `add_commands`, which reads `can_match_bridge_`. Repeats that without the
+  /// match if the kernel lacks it.
+  void replace_tables(const std::function<void(nftables::Batch&)>& add_commands);
 
   NetlinkSocket socket_{nullptr, ::nl_socket_free};
   /// What this object has last written.
