@@ -220,7 +220,6 @@ def test_flood_from_a_new_port_drops_no_first_frame_of_another_tenant(fleet):
     assert numbers == list(range(20))
 
 
-@mark_open_bug("only take-over looks for chains that see the masked addresses of fragments")
 def test_late_prerouting_chain_is_named_in_the_hosts_error(fleet):
     host = create_adopted_pair(fleet)[0].host
     host.run_command("nft", "add table ip late; add chain ip late masked "

@@ -298,7 +298,7 @@ void FastPath::block_fragments(const LinkIndex& links) {
       store_mode<bool>(fragment_blocks_->is_blocked[slot_index], is_blocked[slot_index]);
     }
   }
-  fragment_problems_.clear();
+  fragment_problems_ = std::move(risks.problems);
   if (!risks.vnis.empty()) {
     fragment_problems_.push_back(
         fmt::format("the bridges of {} networks drop all fragments until then", risks.vnis.size()));
