@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "bridge/tunnel_settings.h"
 #include "common/address.h"
@@ -80,16 +79,19 @@ bool is_ipv4_chain(const Chain& chain, Hook first_hook, Hook last_hook) {
 /// Returns each possible value of Field::kAddressLookups, as far as their number stays small.
 std::vector<std::string> list_lookup_results(const Ruleset& firewall) {
   constexpr uint32_t kMaxLookupCount = 4;
-  std::vector<std::string> results = {""};
+  uint32_t lookup_count = 0;
   for (const Chain& chain : firewall) {
-    for (const Expression& expression : std::views::join(chain.rules)) {
-      if (const auto* load = std::get_if<Load>(&expression);
-          load != nullptr && load->field == Field::kAddressLookups &&
-          results.front().size() < kMaxLookupCount) {
-        for (const std::string& result : std::exchange(results, {})) {
-          results.insert(results.end(), {result + make_bytes(false), result + make_bytes(true)});
-        }
-      }
+    for (const Rule& rule : chain.rules) {
+      lookup_count += std::ranges::count_if(rule, [](const Expression& expression) {
+        const auto* load = std::get_if<Load>(&expression);
+        return load != nullptr && load->field == Field::kAddressLookups;
+      });
+    }
+  }
+  std::vector<std::string> results = {""};
+  for (uint32_t index = 0; index < std::min(lookup_count, kMaxLookupCount); ++index) {
+    for (const std::string& result : std::exchange(results, {})) {
+      results.insert(results.end(), {result + make_bytes(false), result + make_bytes(true)});
     }
   }
   return results;
@@ -194,7 +196,8 @@ std::optional<std::string> find_port_obstacle(const HostFilters& filters, const 
   if (const auto type = find_unknown_setting(port.port_settings, kLastKnownPortSetting)) {
     return fmt::format("port {} has the unknown netlink attribute {}", port.name, *type);
   }
-  if (std::ranges::count(std::views::values(filters.lower_by_upper_ifindex), port.ifindex) != 0) {
+  if (std::ranges::any_of(filters.lower_by_upper_ifindex,
+                          [&](const auto& entry) { return entry.second == port.ifindex; })) {
     return fmt::format("{} is below another device", port.name);
   }
   return std::nullopt;

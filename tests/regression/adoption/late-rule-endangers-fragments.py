@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A rule that is added after the take-over must not let fragments past a filter or to another tenant.
+"""A rule that follows the take-over must not let fragments past a filter or to another tenant.
 
 A source filter gets the priority of the reassembly, where it sees masked addresses. The fragments
 that it denies must not arrive, and others must again once it has another priority. With --control,
@@ -23,7 +23,8 @@ table ip firewall {{
 ZONES = """add table bridge firewall; delete table bridge firewall
 table bridge firewall {{
   chain zones {{
-    type filter hook prerouting priority -300; ct zone set meta ibrname map {{ br100: 1, br200: {} }}
+    type filter hook prerouting priority -300
+    ct zone set meta ibrname map {{ br100: 1, br200: {} }}
   }}
 }}
 """
