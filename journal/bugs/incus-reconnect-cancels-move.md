@@ -1,6 +1,6 @@
 # A closed connection to Incus cancels the move of a running migration
 
-**Status:** open. **Severity:** 2.
+**Status:** fixed. **Severity:** 2.
 
 Found by an independent model tester of the clients and connectors.
 
@@ -12,4 +12,6 @@ and none in a fourth.
 **Cause:** `IncusMigrations::run_thread` publishes an empty snapshot after any error. The port is then reported as running with a domain, which
 `has_migration_failed` (src/controller/discovery/port_step.cc) takes for a failed migration.
 
-**Test:** `tests/regression/connectors/incus-reconnect-cancels-move.py`, an expected failure.
+**Fix:** The agent reconnects at once, and forgets the operations only if that fails too.
+
+**Test:** `tests/regression/connectors/incus-reconnect-cancels-move.py`.

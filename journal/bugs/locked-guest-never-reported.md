@@ -1,9 +1,11 @@
 # Locked guest never reported
 
-Status: open. Severity 1. Found at fb0903a8 by an independent model tester of cloud operations.
+Status: fixed. Severity 1. Found at fb0903a8 by an independent model tester of cloud operations.
 
-**Trigger and effect:** A running Proxmox guest has a leftover `lock: migrate` when its host joins. It is never added, no host has an error, and another host's take-over cuts it off.
+**How it showed:** A running Proxmox guest has a leftover `lock: migrate` when its host joins. It is never added, no host has an error, and another host's take-over cuts it off.
 
-**Likely cause:** Read: src/adopt/proxmox_guests.cc:78 reports it as leaving, and src/controller/discovery/port_step.cc:39 drops such a port without a refusal.
+**Cause:** The controller dropped a leaving port that the inventory did not have on its host.
+
+**Fix:** A leaving port adds its VM, and claims one that runs nowhere else. It still starts no live move.
 
 **Test:** `tests/regression/cloud/locked-guest-never-reported.py`.

@@ -1,6 +1,6 @@
 # With FRR, the old host announces a migrated guest again, and its move never ends
 
-**Status:** open. **Severity:** 1.
+**Status:** fixed. **Severity:** 1.
 
 Found by an independent model tester of the clients and connectors.
 
@@ -15,4 +15,6 @@ old port has gone. No host then has a bridge entry for the guest.
 has left; the event that calls it was not traced. The agent reports an arrival only from a present bridge entry (`has_guest` in
 src/adopt/host_sync.cc), and src/controller/discovery/port_step.cc ignores that the old port has gone.
 
-**Test:** `tests/regression/connectors/old-host-reannounces-migrated-guest.py`, an expected failure.
+**Fix:** The controller [records the arrival](paused-vm-move-never-ends.md) once the old port has gone, without the new host's forwarding entry.
+
+**Test:** `tests/regression/connectors/old-host-reannounces-migrated-guest.py`.

@@ -1,6 +1,6 @@
 # A restart of the source's agent cancels the move of a Proxmox migration
 
-**Status:** open. **Severity:** 2.
+**Status:** fixed. **Severity:** 2.
 
 Found by an independent model tester of the clients and connectors.
 
@@ -12,4 +12,6 @@ The files of Proxmox are scripted.
 **Cause:** `ProxmoxGuests::add_interfaces` (src/adopt/proxmox_guests.cc) tells the source of a moved file only by `leaving_ids_`, which a new process
 lacks. It reports the port as running with a domain, which `has_migration_failed` takes for a failed migration.
 
-**Test:** `tests/regression/connectors/proxmox-agent-restart-cancels-move.py`, an expected failure.
+**Fix:** A locked guest's port on the old host of an armed move is a leaving one, wherever its configuration is.
+
+**Test:** `tests/regression/connectors/proxmox-agent-restart-cancels-move.py`.

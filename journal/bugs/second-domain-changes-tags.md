@@ -1,6 +1,6 @@
 # A second domain with a running VM's address replaces that VM's tags
 
-**Status:** open. **Severity:** 1.
+**Status:** fixed. **Severity:** 1.
 
 Found by an independent model tester of the clients and connectors.
 
@@ -13,4 +13,6 @@ The real libvirtd gives the same entry.
 **Cause:** `PortReporter::add_port` (src/adopt/port_reporter.cc) reports the last port with an assigned address, while `identify_ports` keeps the port
 that has the VM. `PortBinder::bind_network` does not compare the tag mark of a port that keeps its guest.
 
-**Test:** `tests/regression/connectors/second-domain-changes-tags.py`, an expected failure.
+**Fix:** Of several ports with one address, the agent reports the one that has the VM, and names the others in its error.
+
+**Test:** `tests/regression/connectors/second-domain-changes-tags.py`.

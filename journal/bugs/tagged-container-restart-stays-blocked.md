@@ -1,6 +1,6 @@
 # A tagged Incus container has no network after a restart
 
-**Status:** open. **Severity:** 1.
+**Status:** fixed. **Severity:** 1.
 
 Found by an independent model tester of the clients and connectors.
 
@@ -13,4 +13,6 @@ any host that reports.
 **Cause:** `add_incus_interfaces` (src/adopt/incus_instances.cc) reads only `virtual-machines`, so a container's address counts as chosen.
 `find_identity_problem` and `rank_evidence` then need the former interface name.
 
-**Test:** `tests/regression/connectors/tagged-container-restart-stays-blocked.py`, an expected failure.
+**Fix:** The agent also reads the configurations of containers, so their addresses count as assigned.
+
+**Test:** `tests/regression/connectors/tagged-container-restart-stays-blocked.py`.

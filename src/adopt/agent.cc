@@ -400,7 +400,10 @@ void Agent::run_continuously(Clock::duration check_interval,
       check_time_ = Clock::now() + check_interval;
     }
     if (port_watch_) {
-      if (have_links_changed || is_check_due ||
+      if (is_check_due) {
+        port_watch_->on_periodic_check();
+      }
+      if (have_links_changed ||
           fdb_changes.includes_any_port(port_watch_->get_silent_ifindexes())) {
         port_watch_->on_ports_changed();
       }

@@ -5,18 +5,28 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
+
+#include "adopt/bridge_types.h"
+#include "adopt/libvirt_domains.h"
 
 namespace overlay::adopt {
 
 inline constexpr const char* kDefaultAgentDirectory = "/run/overlay-agent";
 
 struct AgentRecord {
-  /// For each domain that is migrating to this host: why it must still wait, or "".
+  /// By make_run_key() of each domain: why it must still wait, or "".
   std::map<std::string, std::string> obstacle_by_domain;
+  bool has_controller = false;
 
   bool operator==(const AgentRecord&) const = default;
 };
+
+/// Identifies one run of the domain `name`, by its ID and its devices. What the agent has recorded
+/// for a failed migration thus does not apply to the next attempt.
+std::string make_run_key(const DomainInterfaces& interfaces, const std::string& name,
+                         std::span<const Link> links);
 
 /// Removes the file if `record` is absent.
 void save_agent_record(const std::filesystem::path& directory,

@@ -155,7 +155,8 @@ class NetworkPlanner {
     const FdbEntry* present = entries.tunnel;
     const bool is_managed = host_.managed_addresses.contains(address);
     // A managed host takes no frames for a VM that the inventory does not give it.
-    if (present != nullptr && !leads_to_managed_host(*present)) {
+    if (present != nullptr && !leads_to_managed_host(*present) &&
+        !(is_learning_ && is_learned(*present) && view_.running_macs.contains(mac))) {
       if (is_learning_ && is_learned(*present)) {
         // Either the entry or the inventory is outdated, and a flood finds the guest in both cases.
         if (present->is_movable && present->remote_address != address) {

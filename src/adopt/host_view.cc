@@ -110,6 +110,10 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
       if (vm.previous_host_address() == view.address) {
         network.departed_macs.insert(vm.mac());
       }
+      if (view.managed_addresses.contains(address) && view.reporting_addresses.contains(address) &&
+          vm.port_state() == schema::PORT_STATE_RUNNING && vm.next_host_address() == 0) {
+        network.running_macs.insert(vm.mac());
+      }
       if (vm.awaited_revision() != 0) {
         network.awaiting_macs.insert(vm.mac());
       }

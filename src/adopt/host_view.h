@@ -39,6 +39,8 @@ struct NetworkView {
   std::set<uint64_t> arriving_macs;
   /// The remote VMs that await the acknowledgements of unmanaged hosts.
   std::set<uint64_t> awaiting_macs;
+  /// The remote VMs that a managed host reports as running, and that are not moving.
+  std::set<uint64_t> running_macs;
   /// The hosts of the VMs that list each further address, and those of the gateways.
   std::map<uint64_t, std::set<uint32_t>> hosts_by_further_mac;
   std::set<uint32_t> gateway_hosts;

@@ -188,7 +188,7 @@ void import_host(const ImportOptions& options, std::span<const Link> links,
   const HostView view = build_host_view(inventory, options.host_name);
   HostEvidence evidence = {links, read_domain_interfaces(options.hypervisors.libvirt)};
   ProxmoxGuests(options.hypervisors.proxmox).add_interfaces(links, evidence.domains);
-  add_incus_interfaces(options.hypervisors.incus, evidence.domains);
+  IncusInstances(options.hypervisors.incus).add_interfaces(evidence.domains);
   for (const VxlanNetwork& network : networks) {
     import_network(options, network, view.get_network(network.vni), evidence, inventory);
   }

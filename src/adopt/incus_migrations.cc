@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include <condition_variable>
+#include <deque>
 
 #include "adopt/incus_client.h"
 #include "common/address.h"
@@ -22,6 +23,7 @@ constexpr auto kReconnectInterval = 1s;
 constexpr auto kArrivalPollInterval = 50ms;
 /// The codes from this one on are final.
 constexpr int kSuccessStatusCode = 200;
+constexpr size_t kMaxFinishedIdCount = 4096;
 
 /// The unfinished operations of a server and of the other members of its cluster.
 class Operations {
@@ -38,7 +40,10 @@ class Operations {
     const json::json_pointer url_pointer("/resources/instances/0");
     if (operation.at("status_code") >= kSuccessStatusCode) {
       operations_.erase(id);
-    } else if ((is_migration || (is_local && description == "Creating instance")) &&
+      finished_ids_.push_front(id);
+      finished_ids_.resize(std::min(finished_ids_.size(), kMaxFinishedIdCount));
+    } else if (std::ranges::count(finished_ids_, id) == 0 &&
+               (is_migration || (is_local && description == "Creating instance")) &&
                operation.contains(url_pointer)) {
       operations_[id] = {operation.at(url_pointer), is_migration, is_local};
     }
@@ -71,6 +76,8 @@ class Operations {
   const std::string server_name_;
   /// By ID.
   std::map<std::string, Operation> operations_;
+  /// The latest first. An operation's earlier events can follow its final one.
+  std::deque<std::string> finished_ids_;
 };
 
 /// Returns the name of the directory of the instance at /1.0/instances/NAME[?project=PROJECT].
@@ -93,7 +100,8 @@ DomainInterfaces list_interfaces(const std::string& name, const json& instance) 
                                               .mac = *mac,
                                               .tags = DomainTags(),
                                               .is_from_libvirt = false,
-                                              .uuid = config.value("volatile.uuid", "")};
+                                              .uuid = config.value("volatile.uuid", ""),
+                                              .shows_arrivals = false};
     }
   }
   return interfaces;
@@ -181,6 +189,7 @@ void IncusMigrations::follow_operations(const std::stop_token& stop) {
 }
 
 void IncusMigrations::run_thread(const std::stop_token& stop) {
+  Clock::time_point failure_time;
   for (std::string logged_error; !stop.stop_requested();) {
     try {
       follow_operations(stop);
@@ -189,7 +198,11 @@ void IncusMigrations::run_thread(const std::stop_token& stop) {
         spdlog::warn("cannot follow the migrations of Incus: {}", error.what());
       }
     }
-    // The operations end with their server.
+    // The operations end with their server, and not with one connection to it.
+    if (const Clock::time_point now = Clock::now();
+        now - std::exchange(failure_time, now) > kReconnectInterval) {
+      continue;
+    }
     publish_snapshot({});
     std::unique_lock lock(mutex_);
     std::condition_variable_any().wait_for(lock, stop, kReconnectInterval, [] { return false; });

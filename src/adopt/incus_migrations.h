@@ -22,7 +22,7 @@ class IncusMigrations {
   bool consume_changes();
 
   struct Snapshot {
-    /// Adds the devices of the migrating instances to those of add_incus_interfaces(), and sets
+    /// Adds the devices of the migrating instances to those of IncusInstances, and sets
     /// the role of those that leave.
     void update_interfaces(DomainInterfaces& known_interfaces) const;
 

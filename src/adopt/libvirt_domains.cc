@@ -62,7 +62,8 @@ DomainInterfaces read_domain_interfaces(const std::filesystem::path& directory) 
             .mac = *mac,
             .migration_role = parse_migration_role(status),
             .tags = parse_tags(domain),
-            .uuid = domain.child_value("uuid")};
+            .uuid = domain.child_value("uuid"),
+            .run_id = domain.attribute("id").value()};
       }
     }
   }

@@ -30,6 +30,12 @@ struct DomainInterface {
   bool is_from_libvirt = true;
   /// Empty if it is unknown.
   std::string uuid = {};
+  /// Differs between two runs of a libvirt domain on this host.
+  std::string run_id = {};
+  /// The hypervisor would name an incoming migration, so kNone means that the guest runs here.
+  bool shows_arrivals = true;
+  /// The device is not that of the guest, which is on another host or has stopped.
+  bool is_leftover = false;
 };
 
 /// By the name of the interface's device on the host.

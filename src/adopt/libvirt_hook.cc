@@ -101,19 +101,23 @@ void wait_until_ready(std::chrono::duration<double> timeout, const auto& find_ob
 void wait_for_armed_moves(const std::string& domain_xml, const PortWatchOptions& options,
                           std::chrono::duration<double> timeout) {
   const std::string name = parse_domain(domain_xml).child("domain").child_value("name");
-  if (std::ranges::none_of(read_domain_interfaces(options.hypervisors.libvirt),
-                           [&](const auto& entry) {
-                             return entry.second.domain_name == name &&
-                                    entry.second.migration_role == MigrationRole::kDestination;
-                           })) {
+  const DomainInterfaces interfaces = read_domain_interfaces(options.hypervisors.libvirt);
+  const auto interface = std::ranges::find_if(
+      interfaces, [&](const auto& entry) { return entry.second.domain_name == name; });
+  if (interface == interfaces.end() || !load_agent_record(options.agent_directory)) {
     return;
   }
+  const bool is_migration = interface->second.migration_role == MigrationRole::kDestination;
+  const std::string run_key = make_run_key(interfaces, name, Netlink().list_links());
+  // A guest that starts without its entry gets its network later, so nothing cancels a start.
+  const auto start_deadline = std::chrono::steady_clock::now() + timeout / 2;
   wait_until_ready(timeout, [&]() -> std::string {
     const std::optional<AgentRecord> record = load_agent_record(options.agent_directory);
-    if (!record) {
+    if (!record || (!is_migration && (!record->has_controller ||
+                                      std::chrono::steady_clock::now() > start_deadline))) {
       return {};
     }
-    const auto obstacle = record->obstacle_by_domain.find(name);
+    const auto obstacle = record->obstacle_by_domain.find(run_key);
     return obstacle != record->obstacle_by_domain.end()
                ? obstacle->second
                : "`overlay-adopt agent` has not reported the domain; it is down, or has no tables";

@@ -18,6 +18,12 @@ struct DiscoveredPort {
   bool is_assigned = false;
   /// The guest has sent from `mac`.
   bool is_confirmed = false;
+  /// The other end of the port's veth pair has `mac`. Not determined for a confirmed address.
+  bool is_peer_address = false;
+  /// The port matches a known VM better than any other port does.
+  bool is_best_match = false;
+  /// The hypervisor has the guest of this port on another host, and is not migrating it.
+  bool is_leftover = false;
   uint32_t guest_mtu = 0;
   /// Null unless a hypervisor describes the port's guest.
   const DomainInterface* domain = nullptr;
@@ -29,10 +35,13 @@ struct DiscoveredPort {
 struct HostEvidence {
   std::span<const Link> links;
   DomainInterfaces domains;
-  /// By ifindex: the address that the guest has been seen to send from, and that its port has kept.
+  /// By ifindex: the address that the classifier has seen the port's present guest send from.
   std::map<int, uint64_t> confirmed_macs;
   /// By ifindex: a source address that the classifier has kept from the bridge.
   std::map<int, uint64_t> dropped_macs;
+  /// udev, too, gives some ports an address that begins with fe. `import` asks the operator
+  /// instead.
+  bool accepts_any_port_address = false;
 };
 
 /// Returns an entry for each guest port of `network`. `known_vms` are the inventory's VMs of that

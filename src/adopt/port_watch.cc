@@ -7,12 +7,6 @@
 #include "inventory/inventory.h"
 
 namespace overlay::adopt {
-namespace {
-
-/// For the first frame of a silent port on an adopted host.
-constexpr auto kFramePollInterval = std::chrono::milliseconds(10);
-
-}  // namespace
 
 PortWatch::PortWatch(std::string host_name, PortWatchOptions options)
     : host_name_(std::move(host_name)), options_(std::move(options)) {
@@ -27,7 +21,13 @@ PortWatch::Clock::time_point PortWatch::get_deadline() const {
   if (is_scan_due_) {
     return next_scan_time_;
   }
-  return reporter_.needs_polling() ? Clock::now() + kFramePollInterval : proxmox_.get_poll_time();
+  return std::min(reporter_.get_poll_time(), proxmox_.get_poll_time());
+}
+
+void PortWatch::on_answer(const schema::PortAnswer& answer) {
+  // Those two lists decide the ports' marks and the next report.
+  is_scan_due_ |= !answer.standby_vms().empty() || !answer.armed_vms().empty();
+  answer_ = answer;
 }
 
 void PortWatch::on_stream_closed() {
@@ -56,7 +56,7 @@ void PortWatch::on_tables(const schema::TableUpdate& update) {
 std::optional<schema::PortReport> PortWatch::update_report(const daemon::TableSet& tables) {
   is_scan_due_ |= proxmox_.consume_changes();
   is_scan_due_ |= incus_.consume_changes();
-  is_scan_due_ |= domain_monitor_.consume_changes() || reporter_.has_dropped_frame();
+  is_scan_due_ |= domain_monitor_.consume_changes() || reporter_.poll_changes();
   if (!is_enabled()) {
     if (tables.is_loaded()) {
       save_record(std::nullopt);
@@ -65,14 +65,14 @@ std::optional<schema::PortReport> PortWatch::update_report(const daemon::TableSe
   }
   std::optional<schema::PortReport> report =
       is_scan_due_ && Clock::now() >= next_scan_time_ ? scan_ports(tables) : std::nullopt;
-  save_record(AgentRecord{reporter_.find_migration_obstacles(answer_)});
+  save_record(AgentRecord{reporter_.find_domain_obstacles(answer_), !is_stream_new_});
   return report;
 }
 
 std::optional<schema::PortReport> PortWatch::scan_ports(const daemon::TableSet& tables) {
   const Clock::time_point start_time = Clock::now();
   is_scan_due_ = false;
-  schema::PortReport report = reporter_.make_report(tables, host_);
+  schema::PortReport report = reporter_.make_report(tables, host_, answer_);
   // A burst of changes takes at most half of the agent's time.
   next_scan_time_ = Clock::now() + (Clock::now() - start_time);
   const bool is_repeat = std::exchange(needs_repeat_, false) && !report.ports().empty();

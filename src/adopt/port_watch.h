@@ -31,9 +31,11 @@ class PortWatch {
   const std::set<int>& get_silent_ifindexes() const { return reporter_.get_silent_ifindexes(); }
 
   void on_tables(const schema::TableUpdate& update);
-  void on_answer(const schema::PortAnswer& answer) { answer_ = answer; }
+  void on_answer(const schema::PortAnswer& answer);
   void on_stream_closed();
   void on_ports_changed() { is_scan_due_ = true; }
+  /// The report is sent again, so that no lost or discarded one leaves a port without its VM.
+  void on_periodic_check() { is_scan_due_ = needs_repeat_ = true; }
 
   /// Returns a report if the controller needs one. Call after each event.
   std::optional<schema::PortReport> update_report(const daemon::TableSet& tables);

@@ -79,16 +79,17 @@ void ProxmoxGuests::add_interfaces(std::span<const Link> links, DomainInterfaces
                             (previous_ids.contains(id) && may_be_locked);
     if (is_leaving) {
       leaving_ids_.insert(id);
-    } else if (node != local_node && !may_be_locked) {
-      // The guest has left this device behind.
-      continue;
     }
-    interfaces[link.name] = {
-        .domain_name = id,
-        .mac = parse_interface_mac(settings["net" + match.str(2)]),
-        .migration_role = is_leaving ? MigrationRole::kSource : MigrationRole::kNone,
-        .tags = DomainTags(),
-        .is_from_libvirt = false};
+    MigrationRole role = MigrationRole::kSource;
+    if (!is_leaving) {
+      role = node == local_node ? MigrationRole::kNone : MigrationRole::kDestination;
+    }
+    interfaces[link.name] = {.domain_name = id,
+                             .mac = parse_interface_mac(settings["net" + match.str(2)]),
+                             .migration_role = role,
+                             .tags = DomainTags(),
+                             .is_from_libvirt = false,
+                             .is_leftover = role == MigrationRole::kDestination && !may_be_locked};
   }
 }
 

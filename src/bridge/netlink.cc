@@ -479,9 +479,10 @@ void Netlink::set_multicast_router(int ifindex) {
 }
 
 void Netlink::add_alternative_name(int ifindex, const std::string& name) {
-  check_netlink_result(
-      change_alternative_name(socket_.get(), RTM_NEWLINKPROP, NLM_F_CREATE, ifindex, name),
-      "add the alternative name " + name);
+  const int result =
+      change_alternative_name(socket_.get(), RTM_NEWLINKPROP, NLM_F_CREATE, ifindex, name);
+  // The agent and a take-over can give a port the same mark at once.
+  check_netlink_result(result == -NLE_EXIST ? 0 : result, "add the alternative name " + name);
 }
 
 void Netlink::remove_alternative_name(int ifindex, const std::string& name) {

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "controller/migration/move_step.h"
 #include "inventory/edit.h"
-#include "protocol/migration/move_steps.h"
 
 namespace overlay::controller {
 namespace {
@@ -55,23 +55,14 @@ void decide_moves(Decision& decision, const HostSessions& sessions, const Presen
   const inventory::Inventory& inventory = decision.state.inventory;
   std::map<std::string_view, std::vector<std::string>> names_by_step;
   const auto advance_vm = [&](const std::string& name, const schema::Move* move) {
-    schema::Vm vm = *inventory.find_vm(name);
-    const bool is_ordered_arrival = vm.next_version() != 0;
-    const std::optional<std::string_view> step =
-        protocol::advance_move(vm, collect_evidence(decision.state, sessions, presence, vm, move));
-    if (!step) {
-      return;
+    const schema::Vm& vm = *inventory.find_vm(name);
+    schema::InventoryChange change;
+    if (const auto step = add_move_step(
+            inventory, vm, collect_evidence(decision.state, sessions, presence, vm, move),
+            decision.get_next_revision(), change)) {
+      names_by_step[*step].push_back(name);
+      decision.change.mutable_inventory()->MergeFrom(change);
     }
-    names_by_step[*step].push_back(name);
-    schema::InventoryChange& change = *decision.change.mutable_inventory();
-    change.set_revision(decision.get_next_revision());
-    if (is_ordered_arrival && !inventory.list_unmanaged_members(vm.vni()).empty()) {
-      protocol::await_acknowledgements(vm, vm.previous_host_address(), change.revision());
-    }
-    if (vm.previous_host_address() != 0) {
-      (*change.add_moves() = *move).set_revision(change.revision());
-    }
-    *change.add_vms() = std::move(vm);
   };
   for (const auto& [name, move] : inventory.get_moves()) {
     advance_vm(name, &move);

@@ -49,7 +49,7 @@ std::string find_identity_problem(const schema::Vm& vm, uint32_t address,
                                   const schema::ReportedPort& port) {
   // An interface name is unique only on one host.
   const bool needs_same_host = !vm.tags().empty() || !vm.extra_macs().empty() || vm.is_gateway();
-  if (port.is_assigned() ||
+  if (port.is_assigned() || has_shared_address(vm) ||
       (!port.interface().empty() && port.interface() == get_interface(vm, address) &&
        (!needs_same_host || std::ranges::count(get_locations(vm), address) != 0))) {
     return {};
@@ -72,6 +72,9 @@ schema::Vm apply_reported_port(schema::Vm vm, const schema::Network& network,
   if (vm.is_reported()) {
     const schema::DomainTags tags = get_domain_tags(port);
     set_reported_tags(network, tags, vm);
+    if (port.has_is_assigned()) {
+      vm.set_has_chosen_address(!port.is_assigned());
+    }
     vm.clear_domain_tags();
     if (port.has_domain()) {
       *vm.mutable_domain_tags() = fits_entry(tags) ? tags : schema::DomainTags();

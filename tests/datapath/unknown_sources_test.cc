@@ -13,13 +13,26 @@ class UnknownSources : public PairTest<STAGE_LEGACY> {
     newcomer.mac = 0x02000000ffff;
   }
 
-  schema::TableUpdate make_vm_update(int host) const {
+  schema::TableUpdate make_vm_update(int host, uint64_t guest_id = 0) const {
     schema::TableUpdate update;
     schema::Vm& vm = *update.add_vms();
     vm.set_vni(kVni);
     vm.set_mac(newcomer.mac);
     vm.set_host_address(get_address(host));
+    vm.set_guest_id(guest_id);
     return update;
+  }
+
+  /// Sends frames between the removal of one entry and the addition of the next.
+  void replace_vm(uint64_t old_guest_id, uint64_t new_guest_id) {
+    fleet.apply_tables(make_vm_update(2, old_guest_id));
+    schema::TableUpdate removal;
+    schema::VmKey& key = *removal.add_removed_vms();
+    key.set_vni(kVni);
+    key.set_mac(newcomer.mac);
+    fleet.apply_tables(removal);
+    send_from_kernel(2, 10);
+    fleet.apply_tables(make_vm_update(2, new_guest_id));
   }
 
   void send_from_kernel(int host, size_t frame_count, uint32_t vni = kVni) {
@@ -87,15 +100,18 @@ TEST_F(UnknownSources, TheRulesApplyToReleasedFrames) {
 }
 
 TEST_F(UnknownSources, ASuccessorGetsNoLateFrameOfARemovedVm) {
-  fleet.apply_tables(make_vm_update(2));
-  schema::TableUpdate removal;
-  schema::VmKey& key = *removal.add_removed_vms();
-  key.set_vni(kVni);
-  key.set_mac(newcomer.mac);
-  fleet.apply_tables(removal);
-  send_from_kernel(2, 10);
-  fleet.apply_tables(make_vm_update(2));
+  replace_vm(0, 0);
   expect_all_dropped();
+}
+
+TEST_F(UnknownSources, AnotherDomainGetsNoLateFrameOfARemovedVm) {
+  replace_vm(1, 2);
+  expect_all_dropped();
+}
+
+TEST_F(UnknownSources, TheFirstFramesOfARestartedDomainWait) {
+  replace_vm(1, 1);
+  expect_all_delivered();
 }
 
 TEST_F(UnknownSources, AChangedNetworkGetsNoEarlierFrame) {

@@ -12,6 +12,7 @@ add_fleet_tests(discovery test_without_libvirt.py
   test_proxmox_guest_is_reachable_before_its_old_port_is_gone)
 add_fleet_tests(discovery test_declared_inventory.py
   test_agent_writes_entries_while_a_take_over_waits)
+add_fleet_tests(discovery test_present_reports.py)
 add_fleet_tests(discovery test_rollout.py)
 add_fleet_tests(discovery test_libvirt.py test_libvirt_migrates_a_domain_without_the_hook)
 

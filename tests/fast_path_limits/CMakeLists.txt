@@ -1,7 +1,6 @@
 include(../harness/fleet_tests.cmake)
 add_fleet_tests(fast_path_limits test_open_bugs.py
   test_dead_path_does_not_stall_a_fast_lane
-  test_guest_without_libvirt_is_reachable_before_its_old_port_is_gone
   test_late_prerouting_chain_is_named_in_the_hosts_error
   test_silent_guest_without_libvirt_does_not_block_a_take_over
   test_empty_ip6tables_legacy_table_keeps_the_bypass

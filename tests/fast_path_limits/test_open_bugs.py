@@ -94,7 +94,6 @@ def test_dead_path_does_not_stall_a_fast_lane(fleet):
     assert stream.finish_stream().max_gap_s < 1.5
 
 
-@mark_open_bug("an unknown hypervisor does not tell the old host that the guest is leaving")
 def test_guest_without_libvirt_is_reachable_before_its_old_port_is_gone(fleet):
     old_host, new_host, peer_host = create_reporting_hosts(
         fleet, 3, adopted_count=3, layout=Layout(has_libvirt_addresses=False))

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "controller/discovery/port_step.h"
 #include "controller/migration/move_admission.h"
 #include "controller/restore/rejoin_wait.h"
 #include "controller/rollout/exempt_hosts.h"
@@ -87,17 +86,6 @@ class StepBatch {
   absl::flat_hash_set<std::string> vm_names_;
 };
 
-/// Returns the VM of `port` if its move to the host `host_name` is armed, and else null.
-const schema::Vm* find_arriving_vm(const inventory::Inventory& inventory,
-                                   const std::string& host_name, const schema::ReportedPort& port) {
-  const schema::Vm* vm = inventory.find_vm(port.vm().vni(), port.vm().mac());
-  const inventory::HostEntry* host = inventory.find_host(host_name);
-  return vm != nullptr && host != nullptr && vm->next_host_address() == host->host.address() &&
-                 port.state() == schema::PORT_STATE_RUNNING
-             ? vm
-             : nullptr;
-}
-
 bool is_move_applied(const inventory::Inventory& inventory, const Presence& presence,
                      const schema::Vm& vm) {
   const schema::Move& move = inventory.get_moves().at(vm.name());
@@ -108,10 +96,38 @@ bool is_move_applied(const inventory::Inventory& inventory, const Presence& pres
       });
 }
 
+/// True if every connected, managed host of the VM's network has the entry that placed it.
+bool is_placement_applied(const inventory::Inventory& inventory, const Presence& presence,
+                          const schema::Vm& vm) {
+  return std::ranges::all_of(inventory.find_network(vm.vni())->port_counts, [&](const auto& entry) {
+    const schema::Host& member = inventory.find_host(entry.first)->host;
+    const auto progress = presence.find(member.name());
+    return member.unmanaged() || !progress || progress->second.applied_revision >= vm.version();
+  });
+}
+
+/// See PortAnswer.armed_vms.
+bool may_guest_run(const inventory::Inventory& inventory, const Presence& presence,
+                   const std::string& host_name, const schema::ReportedPort& port) {
+  const schema::Vm* vm = inventory.find_vm(port.vm().vni(), port.vm().mac());
+  const inventory::HostEntry* host = inventory.find_host(host_name);
+  if (vm == nullptr || host == nullptr ||
+      inventory::get_final_location(*vm) != host->host.address()) {
+    return false;
+  }
+  return vm->next_host_address() != 0
+             ? is_move_applied(inventory, presence, *vm)
+             : port.awaits_peers() && is_placement_applied(inventory, presence, *vm);
+}
+
 }  // namespace
 
 void PortDriver::add_reports(std::vector<Report> reports) {
   for (Report& report : reports) {
+    // It must not replace the report of the agent's next stream.
+    if (report.stream->is_closed()) {
+      continue;
+    }
     Agent& agent = agents_[report.stream->get_hello().host_name()];
     if (agent.stream != report.stream) {
       agent = {.stream = std::move(report.stream)};
@@ -168,16 +184,18 @@ void PortDriver::decide(Decision& decision, const Presence& presence, Clock::tim
         return false;
       }
       pending.refusal.clear();
+      pending.outcome = PortStep::kPending;
       try {
-        std::optional<schema::InventoryChange> change =
+        PortStep step =
             plan_port_step(inventory, *host, pending.port, decision.get_next_revision(), is_lost);
-        if (!change) {
-          return find_arriving_vm(inventory, host->host.name(), pending.port) == nullptr;
+        pending.outcome = step.outcome;
+        if (step.outcome != PortStep::kChanged) {
+          return step.outcome == PortStep::kReflected && !pending.port.awaits_peers();
         }
-        check_new_networks(decision, *change);
-        check_exempt_peers(decision.state, *change);
-        check_rule_support(decision.state, *change);
-        batch.add_step(host->host.name(), *std::move(change));
+        check_new_networks(decision, step.change);
+        check_exempt_peers(decision.state, step.change);
+        check_rule_support(decision.state, step.change);
+        batch.add_step(host->host.name(), std::move(step.change));
       } catch (const inventory::RequestError& error) {
         pending.refusal = error.what();
       }
@@ -193,12 +211,14 @@ void PortDriver::send_answers(const FleetState& state, const Presence& presence)
     schema::ControllerMessage message;
     schema::PortAnswer& answer = *message.mutable_port_answer();
     for (const PendingPort& pending : agent.ports) {
-      const schema::Vm* vm = find_arriving_vm(state.inventory, name, pending.port);
       if (!pending.refusal.empty()) {
         schema::PortAnswer::Refusal& refusal = *answer.add_refusals();
         *refusal.mutable_vm() = pending.port.vm();
         refusal.set_cause(pending.refusal);
-      } else if (vm != nullptr && is_move_applied(state.inventory, presence, *vm)) {
+      } else if (pending.outcome == PortStep::kStandby) {
+        *answer.add_standby_vms() = pending.port.vm();
+      } else if (pending.outcome == PortStep::kAwaitingGuest ||
+                 may_guest_run(state.inventory, presence, name, pending.port)) {
         *answer.add_armed_vms() = pending.port.vm();
       }
     }

@@ -2,6 +2,7 @@
 // report after each change of its tables, so nothing here has to outlive a stream.
 #pragma once
 
+#include "controller/discovery/port_step.h"
 #include "controller/fleet_state.h"
 #include "controller/membership/host_stream.h"
 #include "controller/membership/presence.h"
@@ -20,7 +21,7 @@ class PortDriver {
   bool has_work(const FleetState& state, bool is_tick) const;
   /// Drafts the steps of as many ports as are independent of each other, in one revision.
   void decide(Decision& decision, const Presence& presence, Clock::time_point now);
-  /// Tells each agent what has changed about its refused ports and its armed moves.
+  /// Tells each agent what has changed about its pending ports.
   void send_answers(const FleetState& state, const Presence& presence);
 
  private:
@@ -28,6 +29,7 @@ class PortDriver {
     schema::ReportedPort port;
     /// Empty unless the last decision refused the port.
     std::string refusal;
+    PortStep::Outcome outcome = PortStep::kPending;
   };
   struct Agent {
     std::shared_ptr<HostStream> stream;

@@ -34,8 +34,10 @@ bool UnknownSources::hold_packet(const InboundPacket& packet, VmKey source, bool
   if (!(has_reporting_host_ || has_entry) || tables_.find_network(source.vni) == nullptr) {
     return false;
   }
-  if (const auto removal = removal_times_.find(source);
-      removal != removal_times_.end() && time_.now - removal->second < kHoldTime) {
+  const auto removal = removals_.find(source);
+  const bool was_removed =
+      removal != removals_.end() && time_.now - removal->second.time < kHoldTime;
+  if (was_removed && removal->second.guest_id == 0) {
     return false;
   }
   const std::pair share(packet.source, source.vni);
@@ -52,22 +54,52 @@ bool UnknownSources::hold_packet(const InboundPacket& packet, VmKey source, bool
                                        source,
                                        time_.now,
                                        is_admitted,
-                                       has_entry});
+                                       has_entry,
+                                       was_removed ? removal->second.guest_id : 0});
   held.packet.payload = held.bytes;
   return true;
+}
+
+uint64_t UnknownSources::get_guest_id(VmKey key) const {
+  const auto entry = guest_ids_.find(key);
+  return entry != guest_ids_.end() ? entry->second : 0;
+}
+
+void UnknownSources::follow_guests(const schema::TableUpdate& update) {
+  if (!update.removed_vms().empty()) {
+    std::erase_if(removals_,
+                  [&](const auto& entry) { return time_.now - entry.second.time >= kHoldTime; });
+  }
+  for (const schema::VmKey& removed : update.removed_vms()) {
+    const VmKey key = {removed.vni(), removed.mac()};
+    if (has_reporting_host_) {
+      const uint64_t guest_id = get_guest_id(key);
+      Removal& removal = removals_.try_emplace(key, Removal{time_.now, guest_id}).first->second;
+      // After two guests in a row, a packet may be from either.
+      removal = {time_.now, removal.guest_id == guest_id ? guest_id : 0};
+    }
+    guest_ids_.erase(key);
+  }
+  for (const uint32_t vni : update.removed_networks()) {
+    guest_ids_.erase(guest_ids_.lower_bound({vni, 0}), guest_ids_.lower_bound({vni + 1, 0}));
+  }
+  if (update.is_snapshot()) {
+    guest_ids_.clear();
+  }
+  for (const schema::Vm& vm : update.vms()) {
+    if (vm.guest_id() != 0) {
+      guest_ids_[{vm.vni(), vm.mac()}] = vm.guest_id();
+    } else {
+      guest_ids_.erase({vm.vni(), vm.mac()});
+    }
+  }
 }
 
 std::vector<UnknownSources::HeldPacket> UnknownSources::follow_update(
     const schema::TableUpdate& update) {
   has_reporting_host_ = (has_reporting_host_ && !update.is_snapshot()) ||
                         std::ranges::any_of(update.hosts(), &schema::Host::reports_ports);
-  if (has_reporting_host_ && !update.removed_vms().empty()) {
-    std::erase_if(removal_times_,
-                  [&](const auto& entry) { return time_.now - entry.second >= kHoldTime; });
-    for (const schema::VmKey& vm : update.removed_vms()) {
-      removal_times_[{vm.vni(), vm.mac()}] = time_.now;
-    }
-  }
+  follow_guests(update);
   std::vector<HeldPacket> released;
   std::deque<HeldPacket> waiting;
   for (HeldPacket& held : packets_) {
@@ -75,6 +107,8 @@ std::vector<UnknownSources::HeldPacket> UnknownSources::follow_update(
     // The VNI may be another network's now.
     const bool is_outdated =
         time_.now - held.received_at >= kHoldTime || (held.had_entry && source == nullptr) ||
+        (source != nullptr && held.required_guest_id != 0 &&
+         held.required_guest_id != get_guest_id(held.source)) ||
         tables_.find_network(held.source.vni) == nullptr ||
         std::ranges::count(update.networks(), held.source.vni, &schema::Network::vni) != 0;
     const bool is_listed = source != nullptr &&

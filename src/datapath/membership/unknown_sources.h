@@ -4,6 +4,7 @@
 // packets from a VM's new host wait likewise for its location.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
@@ -24,6 +25,8 @@ class UnknownSources {
     bool is_admitted;
     /// The tables listed `source`, but on another host.
     bool had_entry;
+    /// If not 0, the packet may be one of this removed guest, and only its own next entry gets it.
+    uint64_t required_guest_id;
   };
 
   UnknownSources(const EngineTime& time, Counters& counters, const Tables& tables)
@@ -39,6 +42,13 @@ class UnknownSources {
   void drop_expired_packets();
 
  private:
+  struct Removal {
+    protocol::Time time;
+    uint64_t guest_id = 0;
+  };
+
+  void follow_guests(const schema::TableUpdate& update);
+  uint64_t get_guest_id(VmKey key) const;
   /// Drops the newest packets of networks that hold more than `vni`, until `size` bytes are free.
   /// Returns false if that is not enough.
   bool free_capacity(uint32_t vni, size_t size);
@@ -56,7 +66,9 @@ class UnknownSources {
   absl::flat_hash_map<uint32_t, size_t> network_byte_counts_;
   size_t total_byte_count_ = 0;
   /// The last packets of a removed VM must not pass as those of a successor with its address.
-  std::map<VmKey, protocol::Time> removal_times_;
+  std::map<VmKey, Removal> removals_;
+  /// Of the VMs that have one. See schema::Vm::guest_id.
+  absl::btree_map<VmKey, uint64_t> guest_ids_;
 };
 
 }  // namespace overlay::datapath

@@ -47,6 +47,7 @@ void record_arrival(schema::Vm& vm) {
   remove_relay_host(vm, vm.host_address());
   vm.clear_next_host_address();
   vm.clear_next_version();
+  vm.clear_port_state();
 }
 
 }  // namespace
