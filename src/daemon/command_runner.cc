@@ -21,7 +21,7 @@ schema::CommandResult make_result(const schema::Command& command, const std::str
 
 }  // namespace
 
-CommandRunner::CommandRunner(EventLoop& loop, const HostResources& host, const DropLog& drop_log,
+CommandRunner::CommandRunner(EventLoop& loop, const HostResources& host, DropLog& drop_log,
                              ResultCallback on_result)
     : host_(host),
       drop_log_(drop_log),
@@ -197,19 +197,7 @@ schema::CommandResult CommandRunner::trace_frame(const schema::Command& command)
 
 schema::CommandResult CommandRunner::report_rules(const schema::Command& command) const {
   schema::CommandResult result = make_result(command);
-  const uint32_t selected_vni = command.rules().vni();
-  if (command.rules().lists_denied_frames()) {
-    *result.mutable_rules() = drop_log_.list_frames(selected_vni);
-    return result;
-  }
-  for (const auto& [key, frame_count] : host_.data_plane->collect_rule_counters()) {
-    if (const auto [vni, rule_id] = key; selected_vni == 0 || vni == selected_vni) {
-      schema::RuleCounter& counter = *result.mutable_rules()->add_counters();
-      counter.set_vni(vni);
-      counter.set_rule_id(rule_id);
-      counter.set_frame_count(frame_count);
-    }
-  }
+  *result.mutable_rules() = drop_log_.make_report(command.rules());
   return result;
 }
 

@@ -15,7 +15,7 @@ class CommandRunner {
  public:
   using ResultCallback = std::function<void(schema::CommandResult)>;
 
-  CommandRunner(EventLoop& loop, const HostResources& host, const DropLog& drop_log,
+  CommandRunner(EventLoop& loop, const HostResources& host, DropLog& drop_log,
                 ResultCallback on_result);
 
   /// Every command gets one result.
@@ -47,7 +47,7 @@ class CommandRunner {
   schema::CommandResult report_rules(const schema::Command& command) const;
 
   const HostResources& host_;
-  const DropLog& drop_log_;
+  DropLog& drop_log_;
   ResultCallback on_result_;
   std::list<Probe> probes_;
   /// By command ID.

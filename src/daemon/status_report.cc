@@ -94,7 +94,9 @@ std::vector<RuleStatus> list_rules(const HostResources& host) {
     std::set<uint32_t> listed_ids;
     const auto add_rule = [&, vni = vni, &network = network](uint32_t id, const std::string& name,
                                                              std::string summary) {
-      const auto count = counts.find({vni, id});
+      const auto count = counts.find(
+          {vni, id == schema::kDefaultRuleId ? policy::get_default_count_id(network.default_deny())
+                                             : id});
       // Of two equal rules, only the first decides.
       if (listed_ids.insert(id).second) {
         rules.push_back({network.name(), schema::format_rule_id(id), name, std::move(summary),

@@ -4,6 +4,7 @@
 #include "datapath/migration/shared_move_state.h"
 #include "datapath/neighbors/neighbor_table.h"
 #include "datapath/policy/connection_tables.h"
+#include "datapath/policy/retired_rules.h"
 #include "datapath/receive_queue.h"
 
 namespace overlay::datapath {
@@ -20,6 +21,7 @@ struct SharedState {
   SharedMoveState moves;
   AddressOwners address_owners;
   ConnectionTables connection_tables;
+  RetiredRules retired_rules;
   /// RuleEnforcer::take_drop_events() has something for some worker.
   std::atomic<bool> has_drop_samples = false;
   NeighborTable neighbors;

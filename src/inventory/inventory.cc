@@ -142,7 +142,9 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
     hosts_by_address_.at(entry.address())->acknowledged_revision = entry.revision();
   }
   for (const schema::Network& network : change.networks()) {
-    schema::Network& stored = networks_[network.vni()].network;
+    schema::Network& stored =
+        networks_.try_emplace(network.vni(), NetworkEntry{.added_revision = revision_})
+            .first->second.network;
     vnis_by_name_.erase(stored.name());
     rule_count_ += measure_rules(network) - measure_rules(stored);
     if (schema::has_denials(network) || schema::has_connection_rules(network)) {
@@ -169,10 +171,13 @@ void Inventory::apply_change(const schema::InventoryChange& change, DirtyKeys& d
     if (history.removal_revision() != 0) {
       quarantines_[history.vni()] = history;
     } else {
-      networks_.at(history.vni())
-          .all_time_members.insert(history.host_addresses().begin(),
-                                   history.host_addresses().end());
-      index_former_members(networks_.at(history.vni()));
+      NetworkEntry& network = networks_.at(history.vni());
+      network.all_time_members.insert(history.host_addresses().begin(),
+                                      history.host_addresses().end());
+      if (history.added_revision() != 0) {
+        network.added_revision = history.added_revision();
+      }
+      index_former_members(network);
     }
   }
 }
@@ -352,8 +357,10 @@ schema::InventoryChange Inventory::make_snapshot() const {
   }
   for (const auto& [vni, entry] : networks_) {
     *snapshot.add_networks() = entry.network;
-    if (entry.all_time_members.size() != entry.port_counts.size()) {
-      *snapshot.add_histories() = make_history(entry, 0);
+    if (entry.all_time_members.size() != entry.port_counts.size() ||
+        vnis_with_rules_.contains(vni)) {
+      schema::VniHistory& history = *snapshot.add_histories() = make_history(entry, 0);
+      history.set_added_revision(vnis_with_rules_.contains(vni) ? entry.added_revision : 0);
     }
   }
   for (const auto& [name, vm] : vms_) {

@@ -50,6 +50,8 @@ struct NetworkEntry {
   /// Current members, and former ones until they are released. An absent host may still hold a
   /// network that it has left.
   AddressSet all_time_members;
+  /// The revision that added it. For a network without rules, a snapshot's can replace it.
+  uint64_t added_revision = 0;
 };
 
 /// The keys that a series of changes wrote or removed.

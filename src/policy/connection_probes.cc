@@ -1,5 +1,7 @@
 #include "policy/connection_probes.h"
 
+#include <set>
+
 #include "policy/frame_judge.h"
 
 namespace overlay::policy {
@@ -43,30 +45,54 @@ std::vector<uint8_t> build_probe(wire::Bytes frame, const Packet& packet) {
   return probe;
 }
 
+/// `request` is ready.
+std::vector<uint8_t> take_segment(ProbeRequest& request) {
+  std::vector<uint8_t> frame(std::begin(request.headers), std::end(request.headers));
+  if (request.outer_tag >= 0) {
+    const auto tag = frame.insert(frame.begin() + 12, wire::kVlanTagSize, 0);
+    const auto outer_tag = static_cast<uint32_t>(request.outer_tag);
+    const uint32_t type =
+        (outer_tag & kServiceTagFlag) != 0 ? wire::kEtherTypeServiceVlan : wire::kEtherTypeVlan;
+    store_big_endian<uint32_t>(&*tag, type << 16 | (outer_tag & UINT16_MAX));
+  }
+  store_word(request.state, kSlotEmpty);
+  return frame;
+}
+
 }  // namespace
 
-std::vector<std::vector<uint8_t>> take_connection_probes(ConnectionTable& table, uint64_t now_ns) {
-  std::vector<std::vector<uint8_t>> probes;
-  if (!replace_word(table.has_probe_requests, 1, 0)) {
-    return probes;
+void take_overflow_segments(ProbeOverflow& overflow, SegmentsByVm& segments) {
+  if (!replace_word(overflow.has_requests, 1, 0)) {
+    return;
   }
-  for (ProbeRequest& request : table.probe_requests) {
-    if (load_word(request.state) != kSlotReady) {
-      continue;
+  for (ProbeOverflow::Slot& slot : overflow.slots) {
+    if (load_word(slot.request.state) == kSlotReady) {
+      Frames& frames = segments[{slot.owner_vni, slot.owner_mac}];
+      frames.push_back(take_segment(slot.request));
     }
-    std::vector<uint8_t> frame(std::begin(request.headers), std::end(request.headers));
-    if (request.outer_tag >= 0) {
-      const auto tag = frame.insert(frame.begin() + 12, wire::kVlanTagSize, 0);
-      store_big_endian<uint32_t>(&*tag, uint32_t{wire::kEtherTypeVlan} << 16 | request.outer_tag);
+  }
+}
+
+Frames take_connection_probes(ConnectionTable& table, uint64_t now_ns, Frames segments) {
+  if (replace_word(table.has_probe_requests, 1, 0)) {
+    for (ProbeRequest& request : table.probe_requests) {
+      if (load_word(request.state) == kSlotReady) {
+        segments.push_back(take_segment(request));
+      }
     }
-    store_word(request.state, kSlotEmpty);
+  }
+  Frames probes;
+  std::set<std::pair<uint64_t, uint64_t>> keys;
+  for (const std::vector<uint8_t>& frame : segments) {
     const Packet packet = parse_frame(frame);
     if (packet.kind != PacketKind::kTcpSegment) {
       continue;
     }
-    const Phase phase = update_entry(table, make_connection_key(packet, /*is_sent=*/false),
-                                     tabulate_transitions(Event::kQuery), to_ticks(now_ns));
-    if (phase == Phase::kAbsent || phase == Phase::kUnchanged) {
+    const ConnectionKey key = make_connection_key(packet, /*is_sent=*/false);
+    const Phase phase =
+        update_entry(table, key, tabulate_transitions(Event::kQuery), to_ticks(now_ns));
+    if ((phase == Phase::kAbsent || phase == Phase::kUnchanged) &&
+        keys.emplace(key.fields, key.addresses).second) {
       probes.push_back(build_probe(frame, packet));
     }
   }

@@ -172,6 +172,20 @@ struct ProbeRequest {
   uint8_t headers[kMaxSize];
 };
 
+/// The requests whose slot in their VM's table was taken. All VMs of a host share it.
+struct ProbeOverflow {
+  static constexpr uint32_t kSlotCount = 13'000;
+
+  struct Slot {
+    ProbeRequest request;
+    /// Those of the table.
+    uint64_t owner_mac;
+    uint32_t owner_vni;
+  };
+  uint64_t has_requests;
+  std::array<Slot, kSlotCount> slots;
+};
+
 enum TrackingState : uint64_t {
   kNotTracked,
   /// Tracking has just begun, so the VM's busy connections have had no time to show themselves.

@@ -45,6 +45,7 @@ struct FrameSteps {
   /// Null stands for a table that stays empty.
   ConnectionTable* table = nullptr;
   Ticks now = 0;
+  ProbeOverflow* probe_overflow = nullptr;
 
   const RulesHeader& get_header() const { return rules.get_header(); }
   [[gnu::always_inline]] Verdict match_rules(const EndpointRules& source,
@@ -83,7 +84,7 @@ inline Verdict FrameSteps::judge_frame(const EndpointRules& peer, wire::Bytes fr
 
     bool handle_unknown_reply() const {
       return table != nullptr &&
-             policy::handle_unknown_reply(*table, FrameReader{frame}, packet, -1);
+             policy::handle_unknown_reply(*table, probe_overflow, FrameReader{frame}, packet, -1);
     }
     bool is_learning() const {
       return table != nullptr && load_word(table->tracking_state) == kLearning;

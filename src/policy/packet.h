@@ -376,6 +376,9 @@ OVERLAY_POLICY_STEP constexpr bool is_vlan_type(uint16_t ether_type) {
          ether_type == 0x9100;
 }
 
+/// In an `outer_tag`: its type is 802.1ad.
+inline constexpr int32_t kServiceTagFlag = 1 << 16;
+
 /// Sets the fields that parse_ip_packet() needs, and clears the others. Returns false, with
 /// `packet` complete, for a frame that is not plainly IP. `outer_tag` is the tag control field that
 /// Linux has removed from the frame, or -1.

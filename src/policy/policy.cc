@@ -7,6 +7,7 @@
 #include <map>
 
 #include "policy/frame_judge.h"
+#include "policy/rule_counts.h"
 #include "schema/rule.h"
 
 namespace overlay::policy {
@@ -244,7 +245,7 @@ Policy::Policy(const schema::Network& network) {
   for (const schema::Rule* rule : rules) {
     compiled.rule_ids.push_back(schema::get_rule_id(*rule));
   }
-  compiled.rule_ids.push_back(schema::kDefaultRuleId);
+  compiled.rule_ids.push_back(get_default_count_id(network.default_deny()));
   compiled_ = std::make_shared<Compiled>(std::move(compiled));
   bytes_ = get_bytes().data();
   allows_all_ = !schema::has_denials(network) && get_header().allows_by_default != 0;

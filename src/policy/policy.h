@@ -57,7 +57,7 @@ class Policy {
   RulesView get_view() const { return {bytes_, 0}; }
   const RulesHeader& get_header() const { return get_view().get_header(); }
   std::span<const uint8_t> get_bytes() const;
-  /// By Verdict::rule_index: schema::get_rule_id(), and then schema::kDefaultRuleId.
+  /// By Verdict::rule_index: schema::get_rule_id(), and then get_default_count_id().
   std::span<const uint32_t> get_rule_ids() const;
 
  private:

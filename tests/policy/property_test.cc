@@ -49,7 +49,7 @@ struct Reference {
         return {schema::is_allowing(rule), schema::get_rule_id(rule)};
       }
     }
-    return {!network.default_deny(), schema::kDefaultRuleId};
+    return {!network.default_deny(), policy::get_default_count_id(network.default_deny())};
   }
 
   bool allows(const Flow& flow, Knowledge knowledge = Knowledge::kAll) const {

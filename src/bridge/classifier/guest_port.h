@@ -279,6 +279,12 @@ inline int send_or_hold_for_guest(__sk_buff* skb, State& state, const SteeringDe
   return action == kContinue ? hold_for_guest(skb) : action;
 }
 
+/// True for a unicast frame that only the bridge's flooding has brought to the guest of `port`.
+inline bool is_for_other_vm(__sk_buff* skb, const SteeringDevice& port, Slot& guest) {
+  const MacAddress mac = load_addresses(skb).destination;
+  return mac != guest.mac && !is_group_address(mac) && !is_secondary_address(port, guest, mac);
+}
+
 /// The rest of send_to_guest(), for a frame from the guest of `source_index`.
 inline int judge_local_frame(__sk_buff* skb, uint32_t source_index) {
   State* state = find_value(state_map, 0);
@@ -289,12 +295,16 @@ inline int judge_local_frame(__sk_buff* skb, uint32_t source_index) {
     return kDrop;
   }
   const uint32_t vni = device->vni;
-  const int verdict =
-      overlay_judge_frame(skb, vni, source->mac, destination->mac, /*is_peer_local=*/1);
+  const bool is_flooded = is_for_other_vm(skb, *device, *destination);
+  const int verdict = overlay_judge_frame(skb, vni, source->mac, destination->mac,
+                                          is_flooded ? kFromBridgeFlood : kFromLocalPeer);
   const bool is_denied =
       verdict == kNoRules
           ? (destination->denied_sources[source_index / 64] >> source_index % 64 & 1) != 0
           : verdict == kRulesDeny;
+  if (is_denied && is_flooded) {
+    return kDrop;
+  }
   return is_denied ? count_guest_drop(*state, kDeniedByRules, vni, *destination,
                                       &GuestDrops::received_count)
                    : hold_for_guest(skb);

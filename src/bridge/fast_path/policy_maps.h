@@ -14,8 +14,8 @@
 
 namespace overlay::bridge {
 
-/// It is a policy::ConnectionTable, or has published networks in its first policy::kBlockSize
-/// bytes. The verifier cannot know that no value lies behind those.
+/// It is a policy::ConnectionTable or a policy::ProbeOverflow, or has published networks in its
+/// first policy::kBlockSize bytes. The verifier cannot know that no value lies behind those.
 struct PolicyBlock {
   alignas(64) uint8_t bytes[(sizeof(policy::ConnectionTable) + 4095) / 4096 * 4096];
 };
@@ -77,6 +77,8 @@ struct PublishedNetwork {
   uint32_t vm_index_seed;
   uint32_t vms_offset;
   policy::DropSamples samples;
+  /// The block with the host's policy::ProbeOverflow. 0 if there is none.
+  uint32_t probe_overflow_block;
 };
 
 /// An adopted VM of this host.
@@ -86,6 +88,7 @@ struct PublishedVm {
   uint32_t table_block;
 };
 
+static_assert(sizeof(policy::ProbeOverflow) <= policy::kBlockSize);
 static_assert(sizeof(PublishedNetwork) <= sizeof(PolicyBlock) - policy::kBlockSize);
 
 }  // namespace overlay::bridge

@@ -71,7 +71,11 @@ void PolicyPublisher::publish_network(uint32_t vni, const NetworkRules& rules, p
 }
 
 PolicyPublisher::Version PolicyPublisher::write_version(uint32_t vni, const NetworkRules& rules) {
-  PublishedNetwork network = {};
+  if (rules.policy.is_stateful() && probe_overflow_block_ == 0) {
+    // The next process frees it with this one's rules.
+    probe_overflow_block_ = blocks_.allocate_block(PolicyBlocks::kRulesOwner);
+  }
+  PublishedNetwork network = {.probe_overflow_block = probe_overflow_block_};
   const std::vector<uint64_t> vm_index = build_vm_index(rules.vms, network);
   const std::span<const uint8_t> compiled = rules.policy.get_bytes();
   const std::array<std::pair<uint32_t*, size_t>, 4> parts = {
@@ -216,6 +220,12 @@ PublishedNetwork& PolicyPublisher::get_network(const Version& version) const {
       blocks_.get_block(version.block)->bytes[version.offset]);
 }
 
+policy::ProbeOverflow* PolicyPublisher::get_probe_overflow() const {
+  return probe_overflow_block_ != 0 ? reinterpret_cast<policy::ProbeOverflow*>(
+                                          blocks_.get_block(probe_overflow_block_).get())
+                                    : nullptr;
+}
+
 void PolicyPublisher::collect_counts(const Version& version) {
   auto* count = reinterpret_cast<uint64_t*>(blocks_.get_block(version.block)->bytes +
                                             get_network(version).frame_counts_offset);
@@ -236,12 +246,25 @@ void PolicyPublisher::add_rule_counts(policy::RuleCounts& counts) {
   }
   std::erase_if(counts_, [&](const auto& entry) {
     const auto version = versions_.find(entry.first.first);
-    return version == versions_.end() ||
+    return version != versions_.end() &&
            std::ranges::count(version->second.rules.policy.get_rule_ids(), entry.first.second) == 0;
   });
   for (const auto& [key, count] : counts_) {
     counts[key] += count;
   }
+}
+
+void PolicyPublisher::take_retired_counts(policy::RuleCounts& counts) {
+  for (const Version& version : retired_versions_) {
+    collect_counts(version);
+  }
+  std::erase_if(counts_, [&](const auto& entry) {
+    const bool is_retired = !versions_.contains(entry.first.first);
+    if (is_retired) {
+      counts[entry.first] += entry.second;
+    }
+    return is_retired;
+  });
 }
 
 void PolicyPublisher::take_drop_events(std::vector<policy::DropEvent>& events) {

@@ -53,7 +53,11 @@ class PolicyPublisher {
   /// Throws std::runtime_error.
   void reclaim_blocks(protocol::Time now);
 
+  /// Null until a stateful network is published.
+  policy::ProbeOverflow* get_probe_overflow() const;
   void add_rule_counts(policy::RuleCounts& counts);
+  /// Moves the counts of the networks that are no longer published to `counts`.
+  void take_retired_counts(policy::RuleCounts& counts);
   void take_drop_events(std::vector<policy::DropEvent>& events);
 
  private:
@@ -89,6 +93,7 @@ class PolicyPublisher {
   /// New versions are appended to it.
   BlockId current_block_ = 0;
   uint32_t used_size_ = 0;
+  BlockId probe_overflow_block_ = 0;
   policy::RuleCounts counts_;
 };
 

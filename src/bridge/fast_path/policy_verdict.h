@@ -47,6 +47,13 @@ extern "C" {
 [[gnu::section(".maps")]] Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, RuleScratch, 1, 0> rule_work_map;
 }
 
+enum FrameOrigin : uint32_t {
+  kFromRemotePeer,
+  kFromLocalPeer,
+  /// The bridge has flooded a local peer's frame for another VM. This copy is not counted.
+  kFromBridgeFlood,
+};
+
 enum RuleVerdict : int {
   kRulesDeny,
   kRulesAllow,
@@ -75,7 +82,10 @@ struct SkbReader {
 };
 
 inline int32_t get_outer_tag(const __sk_buff* skb) {
-  return skb->vlan_present != 0 ? skb->vlan_tci & 0xffff : -1;
+  const bool is_service_tag = skb->vlan_proto == swap_big_endian(wire::kEtherTypeServiceVlan);
+  return skb->vlan_present != 0
+             ? (skb->vlan_tci & 0xffff) | (is_service_tag ? policy::kServiceTagFlag : 0)
+             : -1;
 }
 
 inline PolicyBlock* find_block(uint32_t id) {
@@ -228,12 +238,15 @@ using overlay::bridge::bpf::RuleScratch;
                                             transitions, now, insert));
 }
 
-[[gnu::noinline]] int overlay_handle_unknown(__sk_buff* skb, const RuleScratch* work) {
+[[gnu::noinline]] int overlay_handle_unknown(__sk_buff* skb, const RuleScratch* work,
+                                             uint32_t overflow_block) {
   using namespace overlay::bridge::bpf;
   PolicyBlock* block = work != nullptr ? find_block(work->table_block) : nullptr;
   return block != nullptr &&
-         handle_unknown_reply(*reinterpret_cast<overlay::policy::ConnectionTable*>(block),
-                              SkbReader{skb}, work->packet, get_outer_tag(skb));
+         handle_unknown_reply(
+             *reinterpret_cast<overlay::policy::ConnectionTable*>(block),
+             reinterpret_cast<overlay::policy::ProbeOverflow*>(find_block(overflow_block)),
+             SkbReader{skb}, work->packet, get_outer_tag(skb));
 }
 
 [[gnu::noinline]] int overlay_is_learning(const RuleScratch* work) {
@@ -333,7 +346,10 @@ struct SkbSteps {
       overlay_parse_ip(skb, &work.packet, /*is_quoted=*/0);
     }
   }
-  bool handle_unknown_reply() const { return overlay_handle_unknown(skb, &work) != 0; }
+  bool handle_unknown_reply() const {
+    const auto& network = get_block_value<PublishedNetwork>(*block, work.network_offset);
+    return overlay_handle_unknown(skb, &work, network.probe_overflow_block) != 0;
+  }
   bool is_learning() const { return overlay_is_learning(&work) != 0; }
   const policy::Packet& parse_quoted_packet() const {
     locate_quoted_packet(work.packet, work.quoted_packet);
@@ -368,7 +384,7 @@ extern "C" {
 /// For a frame from the VM with the primary address `peer_mac` to the local one with `vm_mac`.
 /// Returns a RuleVerdict, which is kRulesAllow in an audit.
 [[gnu::noinline]] int overlay_judge_frame(__sk_buff* skb, uint32_t vni, uint64_t peer_mac,
-                                          uint64_t vm_mac, uint32_t is_peer_local) {
+                                          uint64_t vm_mac, uint32_t origin) {
   using namespace overlay;
   using namespace overlay::bridge::bpf;
   const uint64_t entry = find_published_network(vni);
@@ -381,7 +397,7 @@ extern "C" {
     return kRulesDeny;
   }
   work->peer_mac = work->vm_mac = peer_mac;
-  if (is_peer_local != 0) {
+  if (origin != kFromRemotePeer) {
     if (overlay_load_vm(block, work, entry) == 0) {
       return kRulesDeny;
     }
@@ -390,7 +406,7 @@ extern "C" {
   work->vm_mac = vm_mac;
   // The first lookup of a remote peer can meet the replacement of its element.
   if (overlay_load_vm(block, work, entry) == 0 ||
-      (is_peer_local == 0 && overlay_load_remote_peer(block, work, vni) == 0 &&
+      (origin == kFromRemotePeer && overlay_load_remote_peer(block, work, vni) == 0 &&
        overlay_load_remote_peer(block, work, vni) == 0)) {
     return kRulesDeny;
   }
@@ -398,7 +414,7 @@ extern "C" {
   steps.parse_packet();
   const policy::Verdict verdict =
       judge_received_packet(steps, steps.get_header(), work->peer, work->vm, work->packet);
-  if (verdict.has_rule()) {
+  if (verdict.has_rule() && origin != kFromBridgeFlood) {
     overlay_record_verdict(skb, block, work, verdict.rule_index, verdict.is_allowed);
   }
   return verdict.is_allowed || steps.get_header().is_audited != 0 ? kRulesAllow : kRulesDeny;
@@ -524,7 +540,7 @@ extern "C" {
     return 1;
   }
   const Addresses addresses = load_addresses(skb);
-  return overlay_judge_frame(skb, vni, addresses.source, addresses.destination,
-                             /*is_peer_local=*/0) == kRulesAllow;
+  return overlay_judge_frame(skb, vni, addresses.source, addresses.destination, kFromRemotePeer) ==
+         kRulesAllow;
 }
 }

@@ -17,16 +17,26 @@ using ReportsByHost = std::map<std::string, schema::RuleReport>;
 constexpr auto kCommandTimeout = std::chrono::seconds(3);
 constexpr uint32_t kDefaultFrameLimit = 100;
 
-/// Asks the managed hosts of the network `name`, and lists those without an answer.
+/// Asks the managed hosts of the network `name`, and lists those without an answer. It also asks
+/// all other connected hosts, because any may have had a VM of the network.
 ReportsByHost collect_reports(Replica& replica, const std::string& name, bool lists_denied_frames,
                               Blockers& silent_hosts) {
   std::map<std::string, schema::Command> commands;
+  std::set<std::string> member_names;
   const auto presence = replica.get_directory().get_presence();
   replica.read_state([&](const FleetState& state) {
     const inventory::NetworkEntry& network = inventory::get_network(state.inventory, name);
     schema::Command command;
     command.mutable_rules()->set_vni(network.network.vni());
     command.mutable_rules()->set_lists_denied_frames(lists_denied_frames);
+    command.mutable_rules()->set_added_revision(network.added_revision);
+    command.mutable_rules()->set_is_default_deny(network.network.default_deny());
+    for (const auto& [host_name, entry] : state.inventory.get_hosts()) {
+      if (!entry.host.unmanaged() && presence->contains(host_name) &&
+          !lacks_connection_rules(state, host_name)) {
+        commands[host_name] = command;
+      }
+    }
     for (const auto& [address, port_count] : network.port_counts) {
       const schema::Host& host = state.inventory.find_host(address)->host;
       if (host.unmanaged()) {
@@ -38,7 +48,7 @@ ReportsByHost collect_reports(Replica& replica, const std::string& name, bool li
         *silent_hosts.Add() =
             make_blocker(host.name(), "old_release", "it needs overlayd 0.5.0 or later");
       } else {
-        commands[host.name()] = command;
+        member_names.insert(host.name());
       }
     }
   });
@@ -46,7 +56,7 @@ ReportsByHost collect_reports(Replica& replica, const std::string& name, bool li
   for (auto& [host_name, result] : replica.get_broker().run_commands(commands, kCommandTimeout)) {
     if (result.error().empty()) {
       reports[host_name] = std::move(*result.mutable_rules());
-    } else {
+    } else if (member_names.contains(host_name)) {
       *silent_hosts.Add() = make_blocker(host_name, "error", result.error());
     }
   }

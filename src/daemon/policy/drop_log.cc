@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/address.h"
+#include "daemon/policy/policy_store.h"
 #include "schema/rule.h"
 #include "schema/rule_text.h"
 
@@ -14,6 +15,7 @@ namespace {
 constexpr size_t kMaxLineCount = 20;
 /// For each network, so that no tenant displaces another's.
 constexpr size_t kMaxKeptFrameCount = 64;
+constexpr size_t kMaxFormerNetworkCount = 1024;
 
 std::string describe_flow(const policy::DropSample& sample) {
   const policy::Packet& packet = sample.packet;
@@ -73,21 +75,59 @@ void log_frame(const schema::DeniedFrame& frame, const TableSet& tables) {
 
 }  // namespace
 
-void DropLog::collect_frames() {
+void DropLog::collect_retired_counts() {
+  auto results = host_.data_plane->get_shared_state().retired_rules.take_results();
+  host_.data_plane->get_policies().take_retired_counts(results.counts);
+  for (const auto& [key, count] : results.counts) {
+    networks_[key.first].retired_counts[key.second] += count;
+  }
+  retired_events_.insert(retired_events_.end(), results.events.begin(), results.events.end());
+}
+
+void DropLog::follow_tables() {
   const TableSet& tables = host_.state.get_tables();
   // A VNI is quarantined for over a second, so its next network starts without frames.
-  std::erase_if(frames_,
-                [&](const auto& entry) { return !tables.get_networks().contains(entry.first); });
-  std::vector<schema::DeniedFrame> frames;
-  for (const policy::DropEvent& event : host_.data_plane->take_drop_events()) {
-    if (tables.get_networks().contains(event.vni)) {
-      std::deque<schema::DeniedFrame>& kept_frames = frames_[event.vni];
-      frames.push_back(kept_frames.emplace_back(make_denied_frame(event)));
-      if (kept_frames.size() > kMaxKeptFrameCount) {
-        kept_frames.pop_front();
+  for (auto entry = networks_.begin(); entry != networks_.end();) {
+    auto& [vni, network] = *entry;
+    const auto listed = tables.get_networks().find(vni);
+    if (listed == tables.get_networks().end()) {
+      if (!network.frames.empty() || !network.retired_counts.empty()) {
+        former_networks_.emplace_back(vni, std::move(network));
       }
+      entry = networks_.erase(entry);
+      continue;
+    }
+    std::erase_if(network.retired_counts, [&](const auto& count) {
+      return count.first != policy::get_default_count_id(listed->second.default_deny()) &&
+             std::ranges::count(listed->second.rules(), count.first, schema::get_rule_id) == 0;
+    });
+    ++entry;
+  }
+  for (const auto& [vni, network] : tables.get_networks()) {
+    networks_[vni].revision = tables.get_revision();
+  }
+  while (former_networks_.size() > kMaxFormerNetworkCount) {
+    former_networks_.pop_front();
+  }
+}
+
+void DropLog::collect_frames() {
+  const TableSet& tables = host_.state.get_tables();
+  collect_retired_counts();
+  std::vector<policy::DropEvent> events = std::exchange(retired_events_, {});
+  std::ranges::copy(host_.data_plane->take_drop_events(), std::back_inserter(events));
+  std::vector<schema::DeniedFrame> frames;
+  for (const policy::DropEvent& event : events) {
+    std::deque<schema::DeniedFrame>& kept_frames = networks_[event.vni].frames;
+    kept_frames.push_back(make_denied_frame(event));
+    if (tables.get_networks().contains(event.vni)) {
+      frames.push_back(kept_frames.back());
+    }
+    if (kept_frames.size() > kMaxKeptFrameCount) {
+      kept_frames.pop_front();
     }
   }
+  follow_tables();
   // A random choice gives every network lines.
   std::vector<schema::DeniedFrame> logged_frames;
   std::ranges::sample(frames, std::back_inserter(logged_frames), kMaxLineCount, generator_);
@@ -99,11 +139,55 @@ void DropLog::collect_frames() {
   }
 }
 
-schema::RuleReport DropLog::list_frames(uint32_t vni) const {
+std::vector<std::pair<uint32_t, const DropLog::Network*>> DropLog::select_networks(
+    const schema::RuleCommand& command) const {
+  std::vector<std::pair<uint32_t, const Network*>> selected;
+  for (const auto& [vni, network] : former_networks_) {
+    if (vni == command.vni() && command.added_revision() != 0 &&
+        network.revision >= command.added_revision()) {
+      selected.emplace_back(vni, &network);
+    }
+  }
+  for (const auto& [vni, network] : networks_) {
+    if (command.vni() == 0 || vni == command.vni()) {
+      selected.emplace_back(vni, &network);
+    }
+  }
+  return selected;
+}
+
+schema::RuleReport DropLog::make_report(const schema::RuleCommand& command) {
   schema::RuleReport report;
-  for (const auto& [network_vni, frames] : frames_) {
-    if (vni == 0 || vni == network_vni) {
-      report.mutable_denied_frames()->Add(frames.begin(), frames.end());
+  if (command.lists_denied_frames()) {
+    for (const auto& [vni, network] : select_networks(command)) {
+      report.mutable_denied_frames()->Add(network->frames.begin(), network->frames.end());
+    }
+    return report;
+  }
+  collect_retired_counts();
+  const auto& listed_networks = host_.state.get_tables().get_networks();
+  policy::RuleCounts counts;
+  if (command.vni() == 0 || listed_networks.contains(command.vni())) {
+    counts = host_.data_plane->collect_rule_counters();
+  }
+  for (const auto& [vni, network] : select_networks(command)) {
+    for (const auto& [rule_id, count] : network->retired_counts) {
+      counts[{vni, rule_id}] += count;
+    }
+  }
+  for (const auto& [key, frame_count] : counts) {
+    const auto [vni, rule_id] = key;
+    const auto listed = listed_networks.find(vni);
+    const bool is_default_deny =
+        listed != listed_networks.end() ? listed->second.default_deny() : command.is_default_deny();
+    if ((command.vni() == 0 || vni == command.vni()) &&
+        rule_id != policy::get_default_count_id(!is_default_deny)) {
+      schema::RuleCounter& counter = *report.add_counters();
+      counter.set_vni(vni);
+      counter.set_rule_id(rule_id == policy::get_default_count_id(is_default_deny)
+                              ? schema::kDefaultRuleId
+                              : rule_id);
+      counter.set_frame_count(frame_count);
     }
   }
   return report;

@@ -7,7 +7,6 @@
 #include "daemon/event_loop.h"
 #include "daemon/local_vms.h"
 #include "io/mapping.h"
-#include "policy/connection_probes.h"
 #include "policy/connection_transfer.h"
 
 namespace overlay::daemon {
@@ -20,6 +19,8 @@ using policy::ConnectionTable;
 constexpr protocol::Duration kRetentionTime = std::chrono::seconds(10);
 /// policy::kLearning ends at the first periodic call after this time.
 constexpr protocol::Duration kLearningTime = std::chrono::seconds(1);
+/// The worker forwards between two batches.
+constexpr ptrdiff_t kProbeBatchSize = 128;
 /// A sweep takes about 0.1 ms.
 constexpr size_t kSweptTableCount = 4;
 
@@ -270,7 +271,21 @@ void PolicyStore::update_tracking_states(uint32_t vni) {
   }
 }
 
+policy::SegmentsByVm PolicyStore::take_overflow_segments() {
+  policy::SegmentsByVm segments;
+  if (std::ranges::any_of(networks_,
+                          [](const auto& entry) { return entry.second.policy.is_stateful(); })) {
+    policy::take_overflow_segments(registry_.get_probe_overflow(), segments);
+  }
+  if (classifier_ && classifier_->publisher &&
+      classifier_->publisher->get_probe_overflow() != nullptr) {
+    policy::take_overflow_segments(*classifier_->publisher->get_probe_overflow(), segments);
+  }
+  return segments;
+}
+
 void PolicyStore::resolve_unknown_replies() {
+  policy::SegmentsByVm overflow_segments = take_overflow_segments();
   for (auto& [vni, network] : networks_) {
     if (!network.policy.is_stateful()) {
       continue;
@@ -280,10 +295,13 @@ void PolicyStore::resolve_unknown_replies() {
       if (get_monotonic_time() >= vm.table.learning_end_time) {
         policy::replace_word(table.tracking_state, policy::kLearning, policy::kTracked);
       }
+      policy::Frames probes =
+          take_connection_probes(table, get_time_ns(), std::move(overflow_segments[{vni, mac}]));
       // In an audit, the guest has had the segments themselves.
-      if (const auto probes = take_connection_probes(table, get_time_ns());
-          !probes.empty() && !network.policy.is_audited()) {
-        workers_.deliver_probes({vni, mac}, probes);
+      while (!probes.empty() && !network.policy.is_audited()) {
+        const auto first = probes.end() - std::min(std::ssize(probes), kProbeBatchSize);
+        workers_.deliver_probes({vni, mac}, {first, probes.end()});
+        probes.erase(first, probes.end());
       }
     }
   }
@@ -406,6 +424,12 @@ void PolicyStore::record_failure(const std::function<void()>& operation) {
 void PolicyStore::add_rule_counts(policy::RuleCounts& counts) {
   if (classifier_ && classifier_->publisher) {
     classifier_->publisher->add_rule_counts(counts);
+  }
+}
+
+void PolicyStore::take_retired_counts(policy::RuleCounts& counts) {
+  if (classifier_ && classifier_->publisher) {
+    classifier_->publisher->take_retired_counts(counts);
   }
 }
 

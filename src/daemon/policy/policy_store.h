@@ -12,6 +12,7 @@
 #include "bridge/fast_path/policy_publisher.h"
 #include "daemon/membership/table_set.h"
 #include "datapath/policy/connection_tables.h"
+#include "policy/connection_probes.h"
 
 namespace overlay::daemon {
 
@@ -45,8 +46,9 @@ class PolicyStore {
 
   /// Why a table or a network's rules are not where they should be. Empty if all are.
   const std::string& get_error() const { return error_; }
-  /// These two add the classifier's part.
+  /// These three add the classifier's part.
   void add_rule_counts(policy::RuleCounts& counts);
+  void take_retired_counts(policy::RuleCounts& counts);
   void take_drop_events(std::vector<policy::DropEvent>& events);
   std::map<datapath::VmKey, ConnectionUsage> get_connection_usage() const;
 
@@ -98,6 +100,7 @@ class PolicyStore {
   void publish_network(uint32_t vni);
   /// See policy/unknown_replies.h.
   void resolve_unknown_replies();
+  policy::SegmentsByVm take_overflow_segments();
   void retire_table(Table table);
   /// Frees the blocks and the files that no table has.
   void remove_unused_storage();

@@ -39,6 +39,14 @@ void ConnectionTables::set_table(VmKey vm, const Pointer& table) {
   store_table(vm, table);
 }
 
+policy::ProbeOverflow& ConnectionTables::get_probe_overflow() {
+  const std::lock_guard lock(mutex_);
+  if (probe_overflow_ == nullptr) {
+    probe_overflow_ = std::make_shared<policy::ProbeOverflow>();
+  }
+  return *probe_overflow_;
+}
+
 void ConnectionTables::store_table(VmKey vm, const Pointer& table) {
   table->owner_vni = vm.vni;
   policy::store_word(table->owner_mac, vm.mac);

@@ -8,7 +8,8 @@
 
 namespace overlay::policy {
 struct ConnectionTable;
-}
+struct ProbeOverflow;
+}  // namespace overlay::policy
 
 namespace overlay::datapath {
 
@@ -24,12 +25,15 @@ class ConnectionTables {
   Pointer find_or_allocate(VmKey vm);
   /// A worker that uses the VM's earlier table needs Engine::reload_connection_tables().
   void set_table(VmKey vm, const Pointer& table);
+  /// That of the workers. The first call allocates it.
+  policy::ProbeOverflow& get_probe_overflow();
 
  private:
   void store_table(VmKey vm, const Pointer& table);
 
   mutable std::mutex mutex_;
   std::map<VmKey, std::weak_ptr<policy::ConnectionTable>> tables_;
+  std::shared_ptr<policy::ProbeOverflow> probe_overflow_;
 };
 
 }  // namespace overlay::datapath

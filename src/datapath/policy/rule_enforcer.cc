@@ -6,6 +6,14 @@
 namespace overlay::datapath {
 namespace {
 
+void add_counts(uint32_t vni, const EnforcedNetwork& network, policy::RuleCounts& counts) {
+  for (size_t index = 0; index < network.frame_counts.size(); ++index) {
+    if (network.frame_counts[index] != 0) {
+      counts[{vni, network.policy.get_rule_ids()[index]}] += network.frame_counts[index];
+    }
+  }
+}
+
 /// Keeps the count of each rule that `policy` has too.
 void replace_policy(EnforcedNetwork& network, const policy::Policy& policy) {
   absl::flat_hash_map<uint32_t, uint64_t> counts_by_id;
@@ -78,8 +86,13 @@ void RuleEnforcer::configure_port(LocalPort& port, const Vm& vm) {
 }
 
 void RuleEnforcer::clear_port(LocalPort& port) {
-  if (std::exchange(port.rules, {}).network.use_count() == 1) {
+  const std::shared_ptr<EnforcedNetwork> network = std::exchange(port.rules, {}).network;
+  if (network.use_count() == 1) {
     networks_.erase(port.key.vni);
+    context_.config.shared_state->retired_rules.add_results([&](RetiredRules::Results& results) {
+      add_counts(port.key.vni, *network, results.counts);
+      policy::take_drop_events(network->samples, port.key.vni, network->policy, results.events);
+    });
   }
 }
 
@@ -91,6 +104,9 @@ void RuleEnforcer::reload_table(LocalPort& port) {
           ? context_.config.shared_state->connection_tables.find_or_allocate(port.key)
           : nullptr;
   rules.is_tracked &= rules.connections != nullptr;
+  if (rules.is_tracked) {
+    probe_overflow_ = &context_.config.shared_state->connection_tables.get_probe_overflow();
+  }
 }
 
 policy::Ticks RuleEnforcer::get_ticks() const {
@@ -110,10 +126,11 @@ bool RuleEnforcer::admit_frame(const Vm& source, const SenderTags& tags, const V
   const policy::RulesHeader& header = network.policy.get_header();
   const policy::Packet packet =
       header.inspects_packets != 0 ? policy::parse_frame(frame) : policy::Packet{};
-  const policy::Verdict verdict = judge_frame(
-      network.policy,
-      {network.policy.get_view(), port.rules.endpoint, port.rules.connections.get(), get_ticks()},
-      source, tags, frame, packet);
+  const policy::Verdict verdict =
+      judge_frame(network.policy,
+                  {network.policy.get_view(), port.rules.endpoint, port.rules.connections.get(),
+                   get_ticks(), probe_overflow_},
+                  source, tags, frame, packet);
   network.frame_counts[verdict.rule_index] += verdict.has_rule() ? 1 : 0;
   if (verdict.is_allowed) [[likely]] {
     return true;
@@ -145,12 +162,7 @@ bool RuleEnforcer::allows_late_frame(const Vm& source, const SenderTags& tags,
 
 void RuleEnforcer::add_rule_counts(policy::RuleCounts& counts) const {
   for (const auto& [vni, shared] : networks_) {
-    const std::shared_ptr<const EnforcedNetwork> network = shared.lock();
-    for (size_t index = 0; index < network->frame_counts.size(); ++index) {
-      if (network->frame_counts[index] != 0) {
-        counts[{vni, network->policy.get_rule_ids()[index]}] += network->frame_counts[index];
-      }
-    }
+    add_counts(vni, *shared.lock(), counts);
   }
 }
 

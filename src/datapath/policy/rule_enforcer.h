@@ -13,7 +13,8 @@
 
 namespace overlay::policy {
 struct ConnectionTable;
-}
+struct ProbeOverflow;
+}  // namespace overlay::policy
 
 namespace overlay::datapath {
 
@@ -125,6 +126,8 @@ class RuleEnforcer {
   void track_frame(const PortRules& rules, wire::Bytes frame) const;
 
   Context& context_;
+  /// Null until a VM is tracked.
+  policy::ProbeOverflow* probe_overflow_ = nullptr;
   /// By VNI.
   std::map<uint32_t, std::weak_ptr<EnforcedNetwork>> networks_;
 };
