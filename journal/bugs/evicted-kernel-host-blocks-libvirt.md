@@ -1,6 +1,6 @@
 # libvirt never starts on a kernel VXLAN host that has left the inventory
 
-Status: open. Severity 1. Found by an independent model tester of the operator's tools.
+Status: fixed. Severity 1. Found by an independent model tester of the operator's tools.
 
 **Trigger:** A host that has joined is evicted while it is unmanaged, either before its adoption or after a hand-back, and then
 boots.
@@ -13,5 +13,6 @@ The host escapes only if the controller takes over 500 ms to refuse it.
 eviction undoes that, and `StartSequence::has_usable_state` is false for a host outside the inventory even if the kernel has its
 traffic.
 
-**Test:** `tests/regression/operator/evicted-kernel-host-blocks-libvirt.py`. It checks `overlayd` and reads the ordering from the
-drop-in. The wait of libvirt itself was seen once, under systemd in QEMU.
+**Fix:** That of [waiting-overlayd-blocks-libvirt](waiting-overlayd-blocks-libvirt.md). Such a host starts libvirt 30 s late until its `overlayd` is disabled.
+
+**Test:** `tests/regression/package/evicted-kernel-host-blocks-libvirt.py`, under systemd in QEMU. It replaces a script that only looked for the order in the drop-in.

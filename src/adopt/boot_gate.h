@@ -1,5 +1,6 @@
 // overlay-gate.service keeps a host that boots as kernel VXLAN off the network until its peers'
-// Geneve leases have ended. A host needs it from its take-over until its hand-back.
+// Geneve leases have ended, and installs daemon/adopted/boot_filter.h. A host needs it from its
+// take-over until its hand-back.
 #pragma once
 
 #include <filesystem>

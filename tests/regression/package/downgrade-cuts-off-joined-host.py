@@ -3,6 +3,7 @@
 The handover succeeds, but the drop-in adoption.conf and the unit of 0.4.0 together lack `bpf`,
 so the guests are cut off. The installed libvirt hook also fails with that overlay-adopt.
 
+The host has the drop-in and the hook of 0.5.0 when this package is installed.
 With --control, this release's package is installed again.
 """
 
@@ -16,6 +17,11 @@ from package_setup import (DOMAIN_XML, GUEST_ADDRESS, PROJECT_DIRECTORY, build_p
 
 PREVIOUS_RELEASE = Path(os.environ.get("PREVIOUS_RELEASE", "build/previous-release/bin")).resolve()
 PREVIOUS_COMMIT = "90cc6a2"
+JOIN_COMMIT = "fb0903a8"
+COPY_PATHS = {
+    "packaging/examples/adoption.conf": "/etc/systemd/system/overlayd.service.d/adoption.conf",
+    "src/adopt/libvirt-hook": "/etc/libvirt/hooks/qemu.d/overlay",
+}
 
 
 def run_test(fleet, is_control):
@@ -28,6 +34,10 @@ def run_test(fleet, is_control):
     machine.start_namespace_guest()
     fleet.join_machine()
     fleet.adopt_machine()
+    for source_path, path in COPY_PATHS.items():
+        text = run_command("git", "show", f"{JOIN_COMMIT}:{source_path}", cwd=PROJECT_DIRECTORY)
+        machine.write_file(path, text.stdout.rstrip("\n"), "755" if "hook" in path else "644")
+    machine.run_shell("dpkg -i /overlay.deb")
     fleet.peer_guest.wait_for_ping(GUEST_ADDRESS)
 
     machine.run_shell(f"dpkg -i /{'overlay' if is_control else 'previous'}.deb")
