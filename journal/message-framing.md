@@ -13,6 +13,10 @@ Release 0.5.0 decided by the second tunnel header, the tables and a flag of the 
 | Turn `UDP_GRO` off on an inherited socket | Linux reports the segment size only while the option is on, so a queued run would be read as one packet |
 | **Decide by the link and the source port** | Chosen. [The table](../docs/underlay.md#virtual-links-to-a-host-that-is-not-adopted) has the cases |
 
+An independent tester then showed two regressions. The first version listed the virtual kinds of device, so a macvlan uplink passed as a wire; it now lists the wires. It also took every lane port for an `overlayd`'s,
+so a kernel with a wide `srcport` range lost its aggregates on those ports. For those ports alone, the tables and the second header decide again.
+
 **Costs,** not measured: on a virtual link with GRO, VXLAN is received one packet at a time. Adopted peers now also take their slow path toward a host that is not adopted and has virtio-net, a veth device beside its NIC, or `segmentation_offload = false` on a virtual link.
 
 **What remains:** a socket that has `UDP_GRO` while its virtual link has GRO, because it was inherited from an earlier release or because GRO was turned on later. Until a restart, the second header decides there.
+It also does for a kernel that sends from a lane's port over a plain veth pair.

@@ -47,6 +47,10 @@ Pipeline::Pipeline(EngineConfig config, Clock& clock, Uplink& uplink, EngineObse
       kernel_sender.remove_routes(*port, peer);
     }
   };
+  uplink.set_kernel_host_predicate([this](wire::Ipv4Address address) {
+    const Peer* peer = tables.find_peer(address);
+    return peer != nullptr && context.now < peer->get_kernel_frames_end();
+  });
   control.register_handler(wire::kMoveBatch, MessageRole::kRequest, moves);
 }
 

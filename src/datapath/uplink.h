@@ -109,6 +109,9 @@ class Uplink {
 
   /// False if the uplink could take the payload of a classifier's aggregate for tunnel packets.
   virtual bool accepts_offloaded_packets() const { return true; }
+  /// `predicate` tells whether a host may be sending with kernel VXLAN. Only receive() calls it.
+  using HostPredicate = std::function<bool(wire::Ipv4Address)>;
+  virtual void set_kernel_host_predicate(const HostPredicate& /*predicate*/) {}
 };
 
 }  // namespace overlay::datapath

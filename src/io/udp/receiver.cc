@@ -136,9 +136,10 @@ void Receiver::read_socket(size_t max_count) {
   }
 }
 
-Framing Receiver::get_framing(uint16_t source_port) const {
-  if (wire::is_lane_port(source_port)) {
-    return lane_framing_;
+Framing Receiver::get_framing(const datapath::InboundPacket& packet) const {
+  if (wire::is_lane_port(packet.source_port)) {
+    // A VXLAN device's `srcport` range can include these ports, and the tables can lag.
+    return is_kernel_host_ && is_kernel_host_(packet.source) ? Framing::kUnknown : lane_framing_;
   }
   // GRO needs NAPI, so the link may have got GRO since the start.
   return kernel_framing_ == Framing::kOnePacket && share_filter_ &&
@@ -154,7 +155,7 @@ void Receiver::finish_messages() {
     const size_t size = packet.payload.size();
     const DatagramRun run =
         finish_packets({{buffers_.get() + index * kBufferSize, size}, segment_size}, format_,
-                       get_framing(packet.source_port), split_aggregates_);
+                       get_framing(packet), split_aggregates_);
     packet.payload = run.bytes;
     segment_size = run.segment_size;
   }

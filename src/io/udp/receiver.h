@@ -34,6 +34,11 @@ class Receiver {
     kernel_framing_ = kernel_framing;
   }
 
+  /// For the VXLAN socket of a virtual link. See datapath::Uplink.
+  void set_kernel_host_predicate(const datapath::Uplink::HostPredicate& predicate) {
+    is_kernel_host_ = predicate;
+  }
+
   /// Call it once the socket's SO_REUSEPORT group is complete.
   void start_filter();
   /// Call it at the freeze of a handover.
@@ -83,7 +88,7 @@ class Receiver {
   };
 
   void read_socket(size_t max_count);
-  Framing get_framing(uint16_t source_port) const;
+  Framing get_framing(const datapath::InboundPacket& packet) const;
   /// Applies finish_packets() to the messages that read_socket() has just read.
   void finish_messages();
   /// Credits `messages_`, and returns their cost.
@@ -97,6 +102,7 @@ class Receiver {
   common::FileDescriptor socket_;
   wire::Format format_;
   std::optional<ShareFilter> share_filter_;
+  datapath::Uplink::HostPredicate is_kernel_host_;
   Framing lane_framing_ = Framing::kRun;
   Framing kernel_framing_ = Framing::kRun;
   Mapping buffers_ = map_private_memory(kMessageCount * kBufferSize);

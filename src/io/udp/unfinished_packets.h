@@ -25,7 +25,8 @@ enum class Framing : uint8_t {
   kRun,
   /// It is one tunnel packet, and the reported segment size is that of an inner UDP aggregate.
   kOnePacket,
-  /// kRun or kOnePacket. Only a socket that got UDP_GRO before its virtual link got GRO has this.
+  /// kRun or kOnePacket: the socket got UDP_GRO before its virtual link got GRO, or a kernel sends
+  /// from a lane's port.
   kUnknown,
 };
 

@@ -83,6 +83,7 @@ class UdpUplink final : public Uplink {
   uint64_t get_overflow_count() const override;
   double get_receive_queue_usage() const override;
   bool accepts_offloaded_packets() const override { return !may_receive_aggregates_; }
+  void set_kernel_host_predicate(const HostPredicate& predicate) override;
 
  private:
   void open_lanes(wire::Ipv4Address address, uint32_t worker_index, ExportReader* reader);
@@ -180,6 +181,14 @@ void UdpUplink::join_arrival_order(const UplinkConfig& config,
   for (const auto& receiver : receivers_) {
     if (receiver && get_bound_port(receiver->get_socket().get()) == device.vxlan_receive_port) {
       receiver->join_arrival_order(order, worker_index);
+    }
+  }
+}
+
+void UdpUplink::set_kernel_host_predicate(const HostPredicate& predicate) {
+  for (const wire::Format format : wire::kFormats) {
+    if (receivers_[format] && may_receive_aggregates_ && wire::is_kernel_format(format)) {
+      receivers_[format]->set_kernel_host_predicate(predicate);
     }
   }
 }

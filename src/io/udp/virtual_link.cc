@@ -29,19 +29,26 @@ Command run_ethtool_command(const std::string& interface, Command command) {
   return command;
 }
 
-bool is_virtual_device(const LinkTable::Link& link) {
-  return link.kind == "veth" || link.kind == "netkit" ||
+/// True for a device that only passes on what the devices below it receive.
+bool is_upper_device(const LinkTable::Link& link) {
+  return link.kind == "bond" || link.kind == "team" || link.kind == "bridge" ||
+         link.kind == "dummy" || (link.kind == "vlan" && link.lower_ifindex != 0);
+}
+
+/// A program writes a TAP device's packets one by one.
+bool is_wire(const LinkTable::Link& link) {
+  return link.kind == "tun" ||
          (link.kind.empty() &&
           std::string_view(
-              run_ethtool_command(link.name, ethtool_drvinfo{.cmd = ETHTOOL_GDRVINFO}).driver) ==
+              run_ethtool_command(link.name, ethtool_drvinfo{.cmd = ETHTOOL_GDRVINFO}).driver) !=
               "virtio_net");
 }
 
-/// Bridges, VLANs and netkit devices also show the feature, but have no NAPI of their own.
 bool may_merge_packets(const LinkTable::Link& link) {
-  return link.kind.empty() ||
-         (link.kind == "veth" &&
-          run_ethtool_command(link.name, ethtool_value{.cmd = ETHTOOL_GGRO}).data != 0);
+  if (link.kind == "veth") {
+    return run_ethtool_command(link.name, ethtool_value{.cmd = ETHTOOL_GGRO}).data != 0;
+  }
+  return link.kind != "netkit";
 }
 
 }  // namespace
@@ -68,8 +75,10 @@ LinkType find_link_type(wire::Ipv4Address address) {
     if (link == nullptr || !visited_ifindexes.insert(ifindex).second) {
       continue;
     }
-    has_virtual_device |= is_virtual_device(*link);
-    has_gro |= may_merge_packets(*link);
+    if (!is_upper_device(*link)) {
+      has_virtual_device |= !is_wire(*link);
+      has_gro |= may_merge_packets(*link);
+    }
     const std::set<int> ports = table.get_ports(ifindex);
     pending_ifindexes.insert(pending_ifindexes.end(), ports.begin(), ports.end());
     pending_ifindexes.push_back(link->lower_ifindex);

@@ -13,8 +13,8 @@ enum class LinkType : uint8_t {
   kVirtualWithGro,
 };
 
-/// Covers the interfaces of `address` and the devices below them. Those of veth, netkit and
-/// virtio-net are virtual.
+/// Covers the interfaces of `address` and the devices below them. Any device that is not known to
+/// be a wire counts as virtual, such as veth, macvlan and virtio-net.
 LinkType find_link_type(wire::Ipv4Address address);
 
 }  // namespace overlay::io::udp
