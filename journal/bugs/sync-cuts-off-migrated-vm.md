@@ -9,5 +9,7 @@ hosts without a listed VM from the flood list.
 
 **What remains.** Adopted hosts reach such a VM only after `vm move --cold`. An unannounced migration from a managed host cuts the VM off from the `nolearning` hosts that
 have the agent's entry for it, and `--force` on a `nolearning` device does the same for any VM.
+An adopted host takes a declared address only from its listed host, and without reports nothing [tells a migration from a false address](../present-reports.md#what-stays).
+`test_unannounced_migration_of_a_declared_vm_keeps_its_network` is an expected failure.
 
 **Tests.** `tests/regression/platforms/sync-cuts-off-migrated-vm.sh`, `tests/regression/adoption/agent-leaves-other-entries.py`.

@@ -22,6 +22,8 @@ namespace {
 constexpr auto kFramePollInterval = std::chrono::milliseconds(10);
 /// A hypervisor names a new port, and most new guests send, within this time.
 constexpr auto kPlaceholderDelay = std::chrono::seconds(2);
+/// For a port with an address such as libvirt sets, whose domain may be slow to start.
+constexpr auto kDomainTimeout = std::chrono::seconds(10);
 
 bool has_adopted_port(const schema::Vm& vm, uint32_t address) {
   return vm.port_type() == schema::PORT_TYPE_ADOPTED &&
@@ -138,6 +140,11 @@ struct PortReporter::Scan {
     return known_vms[vni].contains(mac) ? &tables.get_vms().at({vni, mac}) : nullptr;
   }
 
+  bool accepts_domain_tags(uint32_t vni) const {
+    const auto network = tables.get_networks().find(vni);
+    return network != tables.get_networks().end() && network->second.accepts_libvirt_tags();
+  }
+
   /// Of several ports with one address, the highest is reported. The port that has the VM keeps it,
   /// unless it is one that a migration has left behind.
   auto rank_port(uint32_t vni, const DiscoveredPort& port) {
@@ -208,6 +215,9 @@ bool PortReporter::add_port(Scan& scan, uint32_t vni, const DiscoveredPort& foun
   const Link& link = *found.link;
   const VmKey key(vni, found.mac);
   const schema::Vm* vm = scan.find_local_vm(vni, found.mac);
+  if (!has_scanned_) {
+    initial_vms_.insert(key);
+  }
   std::optional port = make_port(vni, found);
   if (vm != nullptr) {
     if (const std::string problem = inventory::find_identity_problem(*vm, scan.host_address, *port);
@@ -229,8 +239,9 @@ bool PortReporter::add_port(Scan& scan, uint32_t vni, const DiscoveredPort& foun
   }
   if (const DomainInterface* domain = found.domain; domain != nullptr && domain->is_from_libvirt) {
     if (domain->migration_role == MigrationRole::kNone &&
-        (vm == nullptr || (scan.previous_starting_vms.contains(key) &&
-                           !is_listed_in(scan.answer.armed_vms(), vni, found.mac)))) {
+        ((vm == nullptr && !initial_vms_.contains(key)) ||
+         (scan.previous_starting_vms.contains(key) &&
+          !is_listed_in(scan.answer.armed_vms(), vni, found.mac)))) {
       starting_vms_.insert(key);
       port->set_awaits_peers(true);
     }
@@ -268,10 +279,16 @@ bool PortReporter::needs_placeholder(Scan& scan, uint32_t vni, const DiscoveredP
   if (!found.problem.empty() || bridge::list_guest_taps(scan.evidence.links, link).empty()) {
     return false;
   }
+  // The port would queue broadcasts that the tags of its domain deny.
+  const bool may_have_domain = bridge::has_derived_address(link);
+  if (may_have_domain && scan.accepts_domain_tags(vni)) {
+    return false;
+  }
   const auto previous = scan.previous_placeholder_times.find(link.ifindex);
-  const Clock::time_point time = previous != scan.previous_placeholder_times.end()
-                                     ? previous->second
-                                     : Clock::now() + kPlaceholderDelay;
+  const Clock::time_point time =
+      previous != scan.previous_placeholder_times.end()
+          ? previous->second
+          : Clock::now() + (may_have_domain ? kDomainTimeout : kPlaceholderDelay);
   if (Clock::now() >= time) {
     return true;
   }
@@ -303,16 +320,13 @@ void PortReporter::mark_port(Scan& scan, uint32_t vni, const DiscoveredPort& fou
     port.clear_interface();
     port_names_[{vni, marked_mac}] = link.name;
   }
-  const auto network = scan.tables.get_networks().find(vni);
-  const bool accepts_tags =
-      network != scan.tables.get_networks().end() && network->second.accepts_libvirt_tags();
   try {
     // With invalid tags, the VM keeps its entry and the port its mark.
     if (found.domain == nullptr || found.domain->tags) {
-      write_port_mark(
-          scan.netlink, link, bridge::PortMark::kTagHash,
-          bridge::make_tag_mark(bridge::hash_domain_tags(make_port(0, found), accepts_tags),
-                                bridge::get_carrier_id(links, link)));
+      write_port_mark(scan.netlink, link, bridge::PortMark::kTagHash,
+                      bridge::make_tag_mark(bridge::hash_domain_tags(make_port(0, found),
+                                                                     scan.accepts_domain_tags(vni)),
+                                            bridge::get_carrier_id(links, link)));
     }
     // At no time may a chosen address have only the mark of an assigned one.
     if (const uint64_t old_mac = read_chosen_address(link).mac;
@@ -397,6 +411,8 @@ schema::PortReport PortReporter::make_report(const daemon::TableSet& tables,
   for (const VxlanNetwork& network : networks) {
     add_network(scan, network);
   }
+  has_scanned_ = true;
+  std::erase_if(initial_vms_, [&](const VmKey& key) { return !port_names_.contains(key); });
   if (silent_ifindexes_.empty()) {
     steering_.reset();
   }

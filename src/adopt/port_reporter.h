@@ -70,6 +70,9 @@ class PortReporter {
   std::optional<bridge::Steering> steering_;
   std::map<VmKey, std::string> port_names_;
   std::vector<std::string> problems_;
+  bool has_scanned_ = false;
+  /// Those whose ports precede the agent. They are not starting, even if they have no entry yet.
+  std::set<VmKey> initial_vms_;
   /// The VMs of starting libvirt domains, until the controller has confirmed their entries.
   std::set<VmKey> starting_vms_;
   /// By make_run_key() of each libvirt domain: the VMs for which its hook waits.

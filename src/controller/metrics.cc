@@ -44,6 +44,8 @@ void add_fleet_metrics(const api::FleetStatus& status, MetricSet& metrics) {
   metrics.add_sample("moving_vms", "VMs with two locations", status.moving_vms_size());
   metrics.add_sample("quarantined_vnis", "VNIs that cannot be reused yet",
                      status.quarantined_vnis_size());
+  metrics.add_sample("connected_agents", "Hosts whose agent is connected",
+                     std::ranges::count_if(status.hosts(), &api::HostState::is_agent_connected));
   metrics.add_sample("finalized", "1 after finalize", status.is_finalized());
   for (const char* state : {"none", "running", "paused", "aborted", "completed"}) {
     metrics.add_sample("rollout_state", "1 for the state of the rollout in waves",

@@ -120,14 +120,19 @@ api::HostState make_host_state(const FleetState& state, const Presence& presence
     result.set_applied_revision(progress->second.applied_revision);
     result.set_error(progress->second.error);
   }
+  std::string agent_error;
   if (const auto agent = presence.find(get_agent_key(record.name()))) {
     result.set_is_agent_connected(true);
     if (!host.is_managed) {
       result.set_applied_revision(agent->second.applied_revision);
     }
-    if (result.error().empty()) {
-      result.set_error(agent->second.error);
-    }
+    agent_error = agent->second.error;
+  } else if (record.reports_ports() && (!host.is_managed || result.is_connected())) {
+    agent_error = "its agent is not connected, so the inventory does not follow its VMs";
+  }
+  // overlayd names a blocked port, and only the agent knows why the controller has refused it.
+  if (!agent_error.empty()) {
+    result.set_error(agent_error + (result.error().empty() ? "" : "; ") + result.error());
   }
   return result;
 }

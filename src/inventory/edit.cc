@@ -247,8 +247,7 @@ class ChangePlanner {
       case InventoryEdit::kSetTags: {
         schema::Vm vm = get_vm(inventory_, edit.set_tags().name());
         *vm.mutable_tags() = edit.set_tags().tags();
-        vm.clear_is_reported();
-        return write_vm(std::move(vm));
+        return declare_vm(std::move(vm));
       }
       case InventoryEdit::kSetVmOptions:
         return set_vm_options(edit.set_vm_options());
@@ -673,6 +672,16 @@ class ChangePlanner {
     }
     if (options.has_is_gateway()) {
       vm.set_is_gateway(options.is_gateway());
+    }
+    declare_vm(std::move(vm));
+  }
+
+  void declare_vm(schema::Vm vm) {
+    if (vm.has_chosen_address() && vm.interface().empty()) {
+      reject_entry("vm", vm.name(),
+                   "its guest has chosen its address, so a declared entry needs the name of its "
+                   "port, and another VM of that host has that name as its interface",
+                   RequestError::kRefused);
     }
     vm.clear_is_reported();
     write_vm(std::move(vm));

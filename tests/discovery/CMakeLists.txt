@@ -12,7 +12,9 @@ add_fleet_tests(discovery test_without_libvirt.py
   test_proxmox_guest_is_reachable_before_its_old_port_is_gone)
 add_fleet_tests(discovery test_declared_inventory.py
   test_agent_writes_entries_while_a_take_over_waits)
-add_fleet_tests(discovery test_present_reports.py)
+add_fleet_tests(discovery test_present_reports.py
+  test_unannounced_migration_of_a_declared_vm_keeps_its_network
+  test_silent_host_keeps_a_running_vm_whose_address_has_a_clone)
 add_fleet_tests(discovery test_rollout.py)
 add_fleet_tests(discovery test_libvirt.py test_libvirt_migrates_a_domain_without_the_hook)
 

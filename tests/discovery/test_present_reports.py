@@ -1,8 +1,10 @@
 """A VM's host and tags follow from what the hosts report now, whatever has happened before."""
 
+import signal
+
 import pytest
 
-from harness import (BROADCAST_MAC, Layout, LinuxGuest, TapGuest, count_delivered,
+from harness import (BROADCAST_MAC, Layout, LinuxGuest, TapGuest, count_delivered, poll_until,
                      wait_for_delivery, wait_until)
 from scripted_cloud import (create_reporting_hosts, find_vm, get_error, read_inventory,
                             remove_domain, run_hook, wait_for_refusal, wait_for_vm, write_domain)
@@ -126,3 +128,44 @@ def test_vm_that_restarts_after_the_eviction_of_its_host_keeps_its_tags(fleet):
     fleet.run_overlayctl("evict", h1.name)
     write_domain(h3, TapGuest(h3, mac=guest.mac))
     wait_for_vm(fleet, guest.mac, host="h3", tags=[66])
+
+
+def test_port_that_appears_while_its_agent_is_stopped_is_reported(fleet):
+    h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=2)
+    add_network_with_rules(fleet, "--stateful=true", "--libvirt-tags=true")
+    guest = TapGuest(h1)
+    write_domain(h1, guest)
+    wait_for_vm(fleet, guest.mac)
+    for tag in range(2, 7):
+        h1.agent.send_signal(signal.SIGSTOP)
+        guest.delete_guest()
+        remove_domain(h1, guest)
+        guest = TapGuest(h1, mac=guest.mac)
+        write_domain(h1, guest, tags=tag)
+        h1.agent.send_signal(signal.SIGCONT)
+        wait_for_vm(fleet, guest.mac, tags=[tag])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="with a declared inventory, only `vm move` tells of a migration")
+def test_unannounced_migration_of_a_declared_vm_keeps_its_network(fleet):
+    h1, h2, h3 = fleet.create_hosts(3)
+    peer, mover, _ = map(LinuxGuest, fleet.hosts)
+    fleet.apply_inventory()
+    h1.take_over()
+    peer.wait_for_ping(mover.ipv4)
+    mover.migrate_guest(h3)
+    assert poll_until(lambda: peer.can_ping(mover.ipv4), 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a host that no controller hears cannot be told from a dead one")
+def test_silent_host_keeps_a_running_vm_whose_address_has_a_clone(fleet):
+    h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=0)
+    guest = TapGuest(h1)
+    write_domain(h1, guest)
+    wait_for_vm(fleet, guest.mac)
+    write_domain(h2, TapGuest(h2, mac=guest.mac))
+    wait_for_refusal(h2, "still runs on host 'h1'")
+    h1.agent.kill()
+    assert not poll_until(lambda: find_vm(fleet, guest.mac)["host"] == "h2", 60)
