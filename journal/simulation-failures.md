@@ -132,4 +132,4 @@ Those seeds, 1043 and 87047851 shifted at commit b495ca99, so the expected failu
 three of the first 1,400 seeds then failed: 305 repeats a frame, 914 loses one, and 1379 gives a false event. They are not traced.
 With `--check-resend --faults mtu-dip,move,finalize,stage,partition`, seed 649 loses a frame outside a move, which is not traced either.
 
-A frame that a brief fall of the MTU drops gets no signal on the fast path, because a classifier keeps no receipts. `simulation_open_fast_path_mtu_dip` shows that.
+The classifier has since got [receipts](bugs/fast-path-mtu-dip-gets-no-signal.md), which end most failures of `simulation_open_fast_path_mtu_dip`.

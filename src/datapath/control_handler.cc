@@ -243,8 +243,9 @@ void ControlHandler::handle_request(Peer& peer, const InboundPacket& packet,
     offloaded_paths.update_grants(responder_);
   } else if (request.type == MessageType::kReceiptRequest) {
     offloaded_paths.collect_deliveries();
-    transmitter_.add_reply(packet.source,
-                           responder_.make_reply(peer.get_inbound(), request, context_.now));
+    ControlMessage reply = responder_.make_reply(peer.get_inbound(), request, context_.now);
+    offloaded_paths.add_receipts(request, reply);
+    transmitter_.add_reply(packet.source, reply);
   } else if (deferred_requests_.size() + take_over_requests_.size() < kMaxDeferredRequestCount) {
     DeferredRequest deferred = {.source = packet.source,
                                 .request = request,

@@ -15,6 +15,9 @@ struct FakeClassifier : ReceiveOffload {
   OffloadedDeliveries read_deliveries(wire::Ipv4Address, uint8_t, protocol::PathId path) override {
     return path == kPath ? deliveries : OffloadedDeliveries{};
   }
+  OffloadedReceipts read_receipts(wire::Ipv4Address, uint8_t, protocol::PathId) override {
+    return {};
+  }
 
   OffloadedDeliveries deliveries;
 };

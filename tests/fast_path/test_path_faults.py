@@ -2,11 +2,13 @@
 
 import os
 import re
+import socket
 from collections import Counter
 from pathlib import Path
 
 from harness import DatagramStream, LinuxGuest, TcpStream, wait_until
-from path_checks import adopt_host, assert_clean, assert_fast_path, create_adopted_pair, set_stage
+from path_checks import (adopt_host, assert_clean, assert_fast_path, create_adopted_pair,
+                         serialize_links, set_stage)
 
 LANE_PORTS = range(61440, 61456)
 
@@ -82,6 +84,29 @@ def test_falling_mtu_signals_large_segments(fleet):
     check_falling_mtu(fleet, sender, receiver)
     assert_clean(stream)
     assert read_counters(sender.host)["too_big_late"] > 0
+
+
+def test_brief_fall_of_the_mtu_signals_exactly_the_lost_frames(fleet):
+    """The router drops 5 of 40 large datagrams, and the MTU is back before any probe."""
+    sender, receiver = create_adopted_pair(fleet)
+    serialize_links(sender, receiver)
+    with receiver.enter_namespace():
+        server = socket.socket(type=socket.SOCK_DGRAM)
+    with sender.enter_namespace():
+        client = socket.socket(type=socket.SOCK_DGRAM)
+    stream = DatagramStream(sender, receiver)
+    assert_fast_path(sender.host, "vxlan", directions=["sent"])
+    assert_fast_path(receiver.host, "vxlan", directions=["received"])
+    fleet.underlay.add_fault(f"ip saddr {sender.host.address} udp length 1259")
+    with server, client:
+        server.bind((receiver.ipv4, 0))
+        server.settimeout(10)
+        for number in range(40):
+            client.sendto(bytes([number]) * (1200 + (10 <= number < 15)), server.getsockname())
+        assert [server.recv(2000)[0] for _ in range(35)] == [*range(10), *range(15, 40)]
+    wait_until(lambda: read_counters(sender.host)["too_big_suspected"] >= 5, "5 events", 10)
+    assert_clean(stream)
+    assert read_counters(sender.host)["too_big_suspected"] == 5
 
 
 def test_faults_beside_the_previous_release(fleet):

@@ -44,6 +44,7 @@ add_simulation_test(adopted_hosts --count 300 --share-kernel-port
   --faults stage,adopt,unmanage,filter,busy-filter,delay)
 # Classifiers send and deliver the frames. They keep no receipts, which a falling MTU needs.
 add_simulation_test(fast_path --count 150 --fast-path --exclude-faults mtu,mtu-dip)
+add_simulation_test(fast_path_mtu_dip --count 50 --fast-path --faults mtu-dip)
 # A restarted receiver's receipts lack what its classifier has delivered.
 add_simulation_test(fast_path_receipts --seed 1042 --fast-path --exclude-faults mtu,mtu-dip)
 # A frame has overtaken others in a kernel, so that an earlier report has counted it.

@@ -114,6 +114,7 @@ void Classifier::reset() {
   undelivered_frames_.clear();
   granted_paths_.clear();
   deliveries_.clear();
+  receipts_.clear();
   punted_paths_.clear();
 }
 
@@ -282,6 +283,7 @@ bool Classifier::receive_packet(const Packet& packet) {
     world_.scheduler.trace("h{} admits frame {}", host_.get_index(), *packet.frame_id);
     world_.delivery_checker.on_packet_read(packet);
     punted_paths_.erase(get_inbound_path(packet));
+    record_receipt(packet);
     undelivered_frames_[vm].push_back(packet);
     run_in_kernel(draw_kernel_delay(), [this, vm] { deliver_first_packet(vm); });
     return true;
@@ -293,6 +295,18 @@ bool Classifier::receive_packet(const Packet& packet) {
     deliver_first_packet(vm);
   }
   return false;
+}
+
+void Classifier::record_receipt(const Packet& packet) {
+  const InboundPath path = get_inbound_path(packet);
+  Receipts& receipts = receipts_[path];
+  ++receipts.admitted_count;
+  if (packet.get_outer_size() > protocol::kMinPathMtu) {
+    const wire::Bytes frame = decode_header(packet).frame;
+    receipts.entries.push_back({receipts.admitted_count,
+                                {wire::get_frame_sample(frame), receipts.admitted_count,
+                                 static_cast<uint16_t>(frame.size()), path.second}});
+  }
 }
 
 void Classifier::deliver_first_packet(int vm) {
@@ -347,6 +361,11 @@ datapath::OffloadedDeliveries Classifier::read_deliveries(wire::Ipv4Address peer
     deliveries.is_last_on_path = !punted_paths_.contains(key);
   }
   return deliveries;
+}
+
+datapath::OffloadedReceipts Classifier::read_receipts(wire::Ipv4Address peer, uint8_t sender_worker,
+                                                      protocol::PathId path) {
+  return {receipts_[{{peer, sender_worker}, path}].entries, protocol::kDistantPast};
 }
 
 }  // namespace overlay::simulation

@@ -46,6 +46,8 @@ class Classifier final : public datapath::ReceiveOffload {
   bool is_revocation_complete(wire::Ipv4Address peer, uint8_t sender_worker) override;
   datapath::OffloadedDeliveries read_deliveries(wire::Ipv4Address peer, uint8_t sender_worker,
                                                 protocol::PathId path) override;
+  datapath::OffloadedReceipts read_receipts(wire::Ipv4Address peer, uint8_t sender_worker,
+                                            protocol::PathId path) override;
 
  private:
   class Sender;
@@ -59,6 +61,10 @@ class Classifier final : public datapath::ReceiveOffload {
     wire::Ipv4Address host;
     std::vector<uint32_t> tags;
   };
+  struct Receipts {
+    uint32_t admitted_count = 0;
+    std::vector<datapath::OffloadedReceipts::Entry> entries;
+  };
   /// A peer's address and worker index.
   using PeerWorker = std::pair<wire::Ipv4Address, uint8_t>;
   using InboundPath = std::pair<PeerWorker, protocol::PathId>;
@@ -71,6 +77,7 @@ class Classifier final : public datapath::ReceiveOffload {
   /// Runs `action` after `delay`, unless the host loses power first.
   void run_in_kernel(Duration delay, std::function<void()> action);
   void transmit_first_packet(int vm);
+  void record_receipt(const Packet& packet);
   void deliver_first_packet(int vm);
 
   World& world_;
@@ -89,6 +96,7 @@ class Classifier final : public datapath::ReceiveOffload {
   std::map<int, std::deque<Packet>> undelivered_frames_;
   std::map<PeerWorker, protocol::PathSet> granted_paths_;
   std::map<InboundPath, datapath::OffloadedDeliveries> deliveries_;
+  std::map<InboundPath, Receipts> receipts_;
   /// The paths whose newest tenant packet was punted.
   std::set<InboundPath> punted_paths_;
 };

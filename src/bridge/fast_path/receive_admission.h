@@ -9,6 +9,7 @@
 
 #include "bridge/fast_path/receive_delivery.h"
 #include "bridge/fast_path/receive_punt.h"
+#include "bridge/fast_path/receive_receipts.h"
 #include "wire/inner_frame.h"
 
 #pragma clang attribute push([[gnu::always_inline]], apply_to = function)
@@ -294,6 +295,7 @@ inline int admit_packet(__sk_buff* skb, State& state, TunnelPacket& packet) {
       copy_settled_deliveries(*tables, packet, *deliveries, now_ns);
     }
     record_last_packet(skb, packet, frame, is_parsed, now_ns, deliveries);
+    record_receipt(skb, packet, load_once(deliveries->second_version), now_ns);
   }
   if (is_direct) {
     if (!decapsulate_packet(skb, packet, frame, decapsulation_flags)) {

@@ -44,4 +44,9 @@ std::shared_ptr<datapath::ReceiveMaps> open_receive_maps(int ingress_program) {
   return maps;
 }
 
+std::shared_ptr<datapath::ReceiptRings> map_receipt_rings(int ingress_program) {
+  return std::static_pointer_cast<datapath::ReceiptRings>(
+      map_array(ingress_program, "receipt_map", sizeof(datapath::ReceiptRings)));
+}
+
 }  // namespace overlay::bridge

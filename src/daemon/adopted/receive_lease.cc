@@ -1,5 +1,6 @@
 #include "daemon/adopted/receive_lease.h"
 
+#include "bridge/fast_path/fast_path.h"
 #include "bridge/fast_path/receive_map_access.h"
 #include "daemon/policy/policy_store.h"
 
@@ -14,6 +15,11 @@ void update_receive_maps(DataPlane& data_plane, const bridge::Steering* steering
   const std::shared_ptr<ReceiveMaps>& current = data_plane.get_receive_maps();
   if (map_id != (current ? current->id : 0)) {
     data_plane.set_receive_maps(map_id != 0 ? bridge::open_receive_maps(program) : nullptr);
+  }
+  if (const std::shared_ptr<ReceiveMaps>& maps = data_plane.get_receive_maps();
+      maps && !maps->receipts.load() && bridge::FastPath::has_maps(*steering)) {
+    maps->receipts = std::make_shared<const datapath::KernelReceipts>(
+        bridge::map_receipt_rings(program), get_monotonic_time());
   }
   data_plane.get_shared_state().has_outdated_classifier = steering != nullptr && map_id == 0;
 }

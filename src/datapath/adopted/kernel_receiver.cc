@@ -282,4 +282,10 @@ OffloadedDeliveries KernelReceiver::read_deliveries(wire::Ipv4Address peer, uint
                                  : std::nullopt};
 }
 
+OffloadedReceipts KernelReceiver::read_receipts(wire::Ipv4Address peer, uint8_t sender_worker,
+                                                protocol::PathId path) {
+  const std::shared_ptr<const KernelReceipts> receipts = maps_->receipts.load();
+  return receipts ? receipts->read_receipts(peer, sender_worker, path) : OffloadedReceipts();
+}
+
 }  // namespace overlay::datapath

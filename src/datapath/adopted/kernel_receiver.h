@@ -62,6 +62,8 @@ class KernelReceiver final : private ReceiveOffload {
   bool is_revocation_complete(wire::Ipv4Address peer, uint8_t sender_worker) override;
   OffloadedDeliveries read_deliveries(wire::Ipv4Address peer, uint8_t sender_worker,
                                       protocol::PathId path) override;
+  OffloadedReceipts read_receipts(wire::Ipv4Address peer, uint8_t sender_worker,
+                                  protocol::PathId path) override;
 
   void track_punts(std::span<const InboundPacket> packets);
   void release_punts();

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 
+#include "datapath/adopted/kernel_receipts.h"
 #include "datapath/adopted/receive_tables.h"
 #include "datapath/vm_key.h"
 #include "protocol/time.h"
@@ -52,6 +53,8 @@ class ReceiveMaps {
   const std::unique_ptr<ClassifierMap<EndpointKey, ReceiveSource>> sources;
   const std::unique_ptr<ClassifierMap<EndpointKey, ReceiveDestination>> destinations;
   const std::unique_ptr<ClassifierMap<DeliveryKey, PathDeliveries>> deliveries;
+  /// Null while the programs are those of release 0.5.0.
+  std::atomic<std::shared_ptr<const KernelReceipts>> receipts;
   /// Tells these maps from those of another classifier.
   uint32_t id = 0;
   /// What an earlier process has left. Listing them takes too long for a worker.

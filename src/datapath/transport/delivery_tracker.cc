@@ -1,6 +1,7 @@
 #include "datapath/transport/delivery_tracker.h"
 
 #include "datapath/held_frame_codec.h"
+#include "datapath/transport/offload.h"
 #include "wire/frame_digest.h"
 
 namespace overlay::datapath {
@@ -27,8 +28,6 @@ constexpr int32_t kMaxCountDistance = 1 << 24;
 constexpr int kMaxQuoteSearchCount = 4096;
 /// CPUs and GRO reorder the frames of different flows within about this time.
 constexpr Duration kOffloadReorderTime = 1ms;
-/// A frame that a marker has not found may be in a kernel's queue for this long, without a fault.
-constexpr Duration kOffloadQueueTime = 20ms;
 /// The frames from the time of an older reading of the receiver's clock are not sent again.
 constexpr Duration kMaxReadingAge = 2 * kMaxHoldTime;
 

@@ -7,14 +7,19 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "protocol/transport/path_id.h"
+#include "protocol/transport/receipt_log.h"
 #include "wire/frame_sample.h"
 
 namespace overlay::datapath {
 
 /// A classifier records this many bytes of a packet, from the inner Ethernet header on.
 using wire::kRecordedHeadersSize;
+
+/// A frame that a marker has not found may be in a kernel's queue for this long, without a fault.
+inline constexpr protocol::Duration kOffloadQueueTime = std::chrono::milliseconds(20);
 
 /// The terms on which a classifier may send a lane's frames.
 struct LaneGrant {
@@ -80,6 +85,20 @@ struct OffloadedDeliveries {
   std::optional<bool> is_last_on_path = std::nullopt;
 };
 
+/// A classifier's newest receipts for one path.
+struct OffloadedReceipts {
+  struct Entry {
+    /// It rises with each entry, and stays the same in a later read.
+    uint64_t position;
+    /// Its count is at least OffloadedDeliveries::frame_count after the frame.
+    protocol::Receipt receipt;
+  };
+
+  std::vector<Entry> entries = {};
+  /// A frame that has arrived until then may have no receipt.
+  protocol::Time complete_since = protocol::kNever;
+};
+
 /// One worker's classifier for received frames. `sender_worker` is the peer's worker, which the
 /// source port names. A packet that the classifier passes to the worker is not counted.
 class ReceiveOffload {
@@ -96,6 +115,8 @@ class ReceiveOffload {
   /// A packet is counted behind the last queue in which a later one could overtake it.
   virtual OffloadedDeliveries read_deliveries(wire::Ipv4Address peer, uint8_t sender_worker,
                                               protocol::PathId path) = 0;
+  virtual OffloadedReceipts read_receipts(wire::Ipv4Address peer, uint8_t sender_worker,
+                                          protocol::PathId path) = 0;
 };
 
 }  // namespace overlay::datapath

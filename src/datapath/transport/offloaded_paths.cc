@@ -1,5 +1,8 @@
 #include "datapath/transport/offloaded_paths.h"
 
+#include "protocol/transport/path_messages.h"
+#include "wire/sequence_number.h"
+
 namespace overlay::datapath {
 
 using protocol::PathId;
@@ -65,7 +68,7 @@ void OffloadedPaths::collect_deliveries() {
           deliveries.last_segment_count > 1 &&
           !wire::select_last_datagram(deliveries.last_headers, deliveries.last_frame_size,
                                       deliveries.last_segment_count);
-      worker_->receipts.mark_incomplete(delivered_at);
+      protocol::advance_time(worker_->offload->delivered_at, delivered_at);
       worker_->paths.on_offloaded_frames(
           path, new_count,
           {.frame_size = has_headers ? deliveries.last_frame_size : 0,
@@ -76,6 +79,44 @@ void OffloadedPaths::collect_deliveries() {
       worker_->update_snapshot(path);
     }
   });
+}
+
+void OffloadedPaths::add_receipts(const wire::ControlMessage& request,
+                                  wire::ControlMessage& reply) {
+  // The classifier's entries follow all indexes of the worker's log.
+  constexpr uint64_t kFirstIndex = uint64_t{1} << 62;
+  const auto query = protocol::parse_payload<paths::ReceiptQuery>(request);
+  auto page = protocol::parse_payload<paths::ReceiptPage>(reply);
+  if (worker_ == nullptr || worker_->paths.needs_hashes() || page.next_index() != 0 ||
+      query.path() >= protocol::kPathCount) {
+    return;
+  }
+  const auto path = static_cast<PathId>(query.path());
+  const OffloadedReceipts receipts =
+      offload_->read_receipts(peer_.get_address(), worker_index_, path);
+  // This includes the worker's later frames, so a count can be too high, but not too low.
+  const uint32_t count_offset =
+      worker_->paths.get_last_frame(path).count - worker_->offload->frame_counts[path];
+  for (const auto& [position, receipt] : receipts.entries) {
+    const uint32_t count = receipt.count + count_offset;
+    if (kFirstIndex + position < query.first_index() ||
+        (query.has_start_count() && wire::get_sequence_distance(query.start_count(), count) <= 0)) {
+      continue;
+    }
+    if (page.receipts_size() == protocol::ReceiptLog::kPageSize) {
+      page.set_next_index(kFirstIndex + position);
+      break;
+    }
+    page.add_receipts(uint64_t{wire::hash_sample(receipt.sample, receipt.frame_size)} << 32 |
+                      count);
+  }
+  if (const protocol::Time time = std::min(receipts.complete_since, worker_->offload->delivered_at);
+      time != protocol::kDistantPast) {
+    const uint64_t complete_ns = std::max(now_ - time, protocol::Duration{}).count();
+    page.set_complete_ns(page.has_complete_ns() ? std::min(page.complete_ns(), complete_ns)
+                                                : complete_ns);
+  }
+  protocol::set_payload(reply, page);
 }
 
 void OffloadedPaths::update_grants(const protocol::Responder& responder) {

@@ -15,6 +15,9 @@ class OffloadedPaths {
 
   /// Adds the classifier's deliveries to the worker's. Call before a report.
   void collect_deliveries();
+  /// Continues the worker's receipts in `reply` with the classifier's. Call after
+  /// collect_deliveries().
+  void add_receipts(const wire::ControlMessage& request, wire::ControlMessage& reply);
   /// Grants the paths that are open, not fenced and not withheld, if their sender reads counts.
   void update_grants(const protocol::Responder& responder);
   /// Takes `paths` from the classifier until release_paths(). Returns true once it can deliver no

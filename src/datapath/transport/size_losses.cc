@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "datapath/hold_pool.h"
+#include "datapath/transport/offload.h"
 #include "protocol/transport/path_messages.h"
 
 namespace overlay::datapath {
@@ -94,6 +95,7 @@ void SizeLosses::add_packet(PathId path, SentPacket& packet, const Evidence& evi
   // A frame that has overtaken others in a kernel can be part of an earlier report's count.
   loss.evidence.start_count -= evidence.may_be_late ? kMaxOvertakenCount : 0;
   loss.evidence.may_be_late |= packet.encapsulation->has_loss_repair;
+  loss.query_time = packet.is_offloaded ? packet.sent_at + kOffloadQueueTime : loss.query_time;
   // The record of an aggregate lacks the samples of its frames.
   loss.phase = evidence.is_certain       ? Phase::kLost
                : packet.frame_count != 1 ? Phase::kUnknown
@@ -126,14 +128,17 @@ void SizeLosses::purge_network(uint32_t vni) {
   }
 }
 
-void SizeLosses::start_query(PathLosses& entry, PathId path, Time passed_until, bool has_receipts,
+Time SizeLosses::start_query(PathLosses& entry, PathId path, Time passed_until, bool has_receipts,
                              Time now) {
   const Evidence* first = nullptr;
   const Evidence* last = nullptr;
   bool has_range = true;
   bool may_be_late = false;
+  Time next_time = kNever;
   for (Loss& loss : entry.losses) {
-    if (loss.phase == Phase::kAwaitingQuery && loss.frame.sent_at <= passed_until) {
+    if (loss.phase == Phase::kAwaitingQuery && now < loss.query_time) {
+      next_time = std::min(next_time, loss.query_time);
+    } else if (loss.phase == Phase::kAwaitingQuery && loss.frame.sent_at <= passed_until) {
       loss.phase = has_receipts ? Phase::kQueried : Phase::kUnknown;
       // The counts of another process of the receiver are unrelated.
       has_range &=
@@ -145,7 +150,7 @@ void SizeLosses::start_query(PathLosses& entry, PathId path, Time passed_until, 
     }
   }
   if (first == nullptr || !has_receipts) {
-    return;
+    return next_time;
   }
   paths::ReceiptQuery& request = entry.query.emplace(Query{.advanced_at = now}).request;
   request.set_path(path);
@@ -155,6 +160,7 @@ void SizeLosses::start_query(PathLosses& entry, PathId path, Time passed_until, 
   if (has_range && !may_be_late) {
     request.set_end_count(last->end_count);
   }
+  return next_time;
 }
 
 Time SizeLosses::send_query(Query& query, protocol::RequestSink& sink, Time now) const {
@@ -314,10 +320,9 @@ Time SizeLosses::send_requests(bool has_receipts, protocol::RequestSink& sink, T
     if (!entry.query) {
       // The request can overtake the frames until a marker's reply or a fence has arrived.
       const Path& path = environment_.lanes.get_path(id);
-      start_query(
-          entry, id,
-          std::max(path.get_drained_until(environment_.session), path.get_mtu().get_measured_at()),
-          has_receipts, now);
+      const Time passed_until =
+          std::max(path.get_drained_until(environment_.session), path.get_mtu().get_measured_at());
+      deadline = std::min(deadline, start_query(entry, id, passed_until, has_receipts, now));
     }
     deadline = std::min(deadline, settle_losses(id, entry.losses, now));
     if (entry.losses.empty()) {

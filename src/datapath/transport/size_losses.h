@@ -88,6 +88,8 @@ class SizeLosses {
     uint32_t frame_count = 1;
     protocol::LaneSet lanes = protocol::kAllLanes;
     Phase phase = Phase::kAwaitingQuery;
+    /// An earlier query could overtake the frame in this host's kernel.
+    protocol::Time query_time = protocol::kDistantPast;
   };
 
   /// A read of the receipts, page by page.
@@ -108,8 +110,10 @@ class SizeLosses {
   };
 
   void add_loss(const Loss& loss);
-  static void start_query(PathLosses& entry, protocol::PathId path, protocol::Time passed_until,
-                          bool has_receipts, protocol::Time now);
+  /// Returns the next Loss::query_time.
+  static protocol::Time start_query(PathLosses& entry, protocol::PathId path,
+                                    protocol::Time passed_until, bool has_receipts,
+                                    protocol::Time now);
   protocol::Time send_query(Query& query, protocol::RequestSink& sink, protocol::Time now) const;
   /// A frame without a receipt is lost if it was sent after `complete_since`, and was last
   /// transmitted after the receiver's start at `started_at`.

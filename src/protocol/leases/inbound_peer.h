@@ -27,6 +27,8 @@ static_assert(sizeof(InboundSnapshot) == 600, "the layout is that of crash log v
 struct InboundOffload {
   /// The classifier's counts, as far as InboundPaths includes them.
   std::array<uint32_t, kPathCount> frame_counts = {};
+  /// When it has last delivered a frame of them.
+  Time delivered_at = kDistantPast;
   /// Their last frame's headers changed while they were read.
   PathSet incomplete_paths = 0;
   PathSet granted_paths = 0;
