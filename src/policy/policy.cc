@@ -151,7 +151,7 @@ class Compiler {
     class_nodes_.fill(make_leaf(any_protocol_rules_));
     class_nodes_[kUnknownProtocolClass] = make_leaf(join_sets(any_protocol_rules_, denying_rules_));
     class_nodes_[kExemptClass] =
-        explicit_denials_ != RuleSet()
+        std::ranges::any_of(explicit_denials_, std::identity())
             ? make_leaf(join_sets(header_.allowing_rules, explicit_denials_))
             : 0;
     for (const auto& [protocol, rule_indexes] : rule_indexes_by_protocol_) {

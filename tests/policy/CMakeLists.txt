@@ -11,3 +11,4 @@ set_tests_properties(rule_paths_test PROPERTIES LABELS system)
 
 include(../harness/fleet_tests.cmake)
 add_fleet_tests(rules test_connections.py)
+add_fleet_tests(rules test_random_history.py)

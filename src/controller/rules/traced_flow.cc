@@ -248,6 +248,9 @@ std::string TracedFlow::build_frame() const {
     append_big_endian(payload, uint32_t{sender_.port} << 16 | receiver_.port, 4);
   } else if (schema::has_icmp_types(protocol_)) {
     append_big_endian(payload, receiver_.port, 1);
+  } else if (is_ipv6_ && policy::get_header_flag(protocol_) != 0) {
+    // The extension header's next header.
+    append_big_endian(payload, IPPROTO_NONE, 1);
   }
   payload.resize(request_.has_protocol() ? kTransportHeaderSize : 0);
   if (!is_ip()) {

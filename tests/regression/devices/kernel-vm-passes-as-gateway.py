@@ -3,7 +3,7 @@
 
 The receiver h2 and its witness h3 are cut off from the controller before the VM is added. With
 --reused only h2 is, and the VM has an address from which the gateway has just sent. With --control
-only h2 is, and the address is new.
+only h2 is, and the address is new. --all-lag cuts off both with --reused too.
 """
 
 import socket
@@ -65,7 +65,8 @@ def run_test(is_control):
 
     if not count_delivered_frames(VM_MAC if is_reused else GATEWAY_SOURCE_MAC):
         raise SetupError("no frame of the gateway reaches vm2")
-    for number in (2,) if is_control or is_reused else (2, 3):
+    has_current_witness = is_control or (is_reused and "--all-lag" not in sys.argv)
+    for number in (2,) if has_current_witness else (2, 3):
         run_shell(f"ip link set control{number} nomaster")
     fleet.run_overlayctl_line(
         f"vm add denied --network a --host k1 --mac {VM_MAC} --tags 7 " "--accept-mtu-reduction"
