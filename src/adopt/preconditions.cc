@@ -413,13 +413,29 @@ void mark_silent_ports(Netlink& netlink, const HostView& view, std::span<const L
 
 std::vector<std::string> list_hand_back_problems(const HostView& view,
                                                  std::span<const VxlanNetwork> networks) {
+  // A stopped VM has no port, and the cloud may have deleted its network's devices with it.
+  std::vector<Link> other_ports = Netlink().list_links();
+  std::set<int> served_ifindexes;
+  for (const VxlanNetwork& network : networks) {
+    for (const Link& port : network.guest_ports) {
+      served_ifindexes.insert(port.ifindex);
+    }
+  }
+  std::erase_if(other_ports, [&](const Link& link) {
+    return link.master_ifindex == 0 || served_ifindexes.contains(link.ifindex);
+  });
+  const auto has_port = [&](const LocalVm& vm) {
+    return std::ranges::any_of(other_ports, [&](const Link& port) {
+      return port.name == vm.interface || bridge::is_assigned_address(port, vm.mac);
+    });
+  };
   std::vector<std::string> problems;
   for (const auto& [vni, network_view] : view.networks_by_vni) {
     const auto network = std::ranges::find(networks, vni, &VxlanNetwork::vni);
     for (const LocalVm& vm : network_view.local_vms) {
       if (!vm.is_adopted) {
         problems.push_back(fmt::format("the port type of VM {} is not adopted", vm.name));
-      } else if (network == networks.end()) {
+      } else if (network == networks.end() && has_port(vm)) {
         problems.push_back(fmt::format("no VXLAN device has VNI {} of VM {}", vni, vm.name));
       }
     }

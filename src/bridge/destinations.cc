@@ -6,11 +6,12 @@
 
 namespace overlay::bridge {
 
-Destinations::Destinations(const Steering& steering)
+Destinations::Destinations(const Steering& steering, const PeersByNetwork& networks)
     : map_(steering.get_egress_program(), "destination_map"),
       entries_(std::static_pointer_cast<Destination>(map_array(
           steering.get_egress_program(), "gate_map", kDestinationCount * sizeof(Destination)))) {
   std::fill_n(entries_.get(), kDestinationCount, Destination{});
+  set_networks(networks);
 }
 
 Destinations::~Destinations() { remove_entries_except({}); }

@@ -31,8 +31,8 @@ class Destinations {
     protocol::Time last_frame_time = protocol::kDistantPast;
   };
 
-  /// Resets every count and opens every gate.
-  explicit Destinations(const Steering& steering);
+  /// Resets every count, opens every gate, and sets `networks`.
+  explicit Destinations(const Steering& steering, const PeersByNetwork& networks = {});
   ~Destinations();
 
   /// A peer keeps its index in later calls.

@@ -69,7 +69,6 @@ std::optional<Time> FlushProgress::find_last_packet_time(wire::Ipv4Address peer)
 
 OwnerChange::OwnerChange(Steering steering, const PeersByNetwork& networks, size_t capacity_bytes)
     : steering_(std::move(steering)), capacity_bytes_(capacity_bytes), networks_(networks) {
-  destinations_.set_networks(networks);
   schedule_ = std::make_shared<datapath::ReleaseSchedule>(destinations_.list_peers());
   if (steering_.get_owner() == kOwnerDaemon) {
     attach_uplink_programs();

@@ -123,7 +123,8 @@ class OwnerChange {
   Steering steering_;
   size_t capacity_bytes_;
   PeersByNetwork networks_;
-  Destinations destinations_{steering_};
+  Destinations destinations_{steering_, networks_};
+  /// Starts the counts. A frame counts for every peer unless `destinations_` has its entry by then.
   PacketHold hold_{netlink_, steering_, destinations_, capacity_bytes_};
   io::EchoProber prober_{steering_.get_state().host_address};
   std::shared_ptr<datapath::ReleaseSchedule> schedule_;

@@ -457,7 +457,8 @@ bool Worker::advance_flush(Flush& flush) {
     flush.received_at = round_time_;
   }
   if (request.on_received_packets_delivered && flush.received_at != protocol::kNever &&
-      (!has_waiting_frames || round_time_ > flush.received_at + kFlushDeliveryTimeout)) {
+      (!(has_waiting_frames || engine_.has_queued_frames()) ||
+       round_time_ > flush.received_at + kFlushDeliveryTimeout)) {
     std::exchange(request.on_received_packets_delivered, nullptr)();
   }
   flush.are_ports_read |=

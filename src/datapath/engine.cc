@@ -257,8 +257,11 @@ bool Engine::has_held_frames(wire::Ipv4Address address) const {
 }
 
 bool Engine::has_frames_outside_backlogs() const {
-  const Pipeline& pipeline = implementation_->pipeline;
-  return pipeline.context.hold_pool.has_ungrouped_frames() || pipeline.ports.has_queued_frames();
+  return implementation_->pipeline.context.hold_pool.has_ungrouped_frames();
+}
+
+bool Engine::has_queued_frames() const {
+  return implementation_->pipeline.ports.has_queued_frames();
 }
 
 std::optional<Time> Engine::advance_flush(wire::Ipv4Address address, Time time) {

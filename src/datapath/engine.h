@@ -126,8 +126,10 @@ class Engine {
   bool has_held_frames() const;
   /// True while a frame is in the backlog of the peer `address`.
   bool has_held_frames(wire::Ipv4Address address) const;
-  /// True while a frame waits elsewhere, such as for a guest or a move.
+  /// True while a frame is held elsewhere, such as for a move. It may yet go to any peer.
   bool has_frames_outside_backlogs() const;
+  /// True while a frame waits for a local guest.
+  bool has_queued_frames() const;
   /// Returns when the last frame was sent to the peer `address`, once it has acknowledged the
   /// recent ones up to `time` or is unmanaged. Call repeatedly, with a time at which its backlog
   /// was empty.
