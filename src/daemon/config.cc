@@ -188,4 +188,13 @@ std::vector<wire::ControlKey> load_control_keys(const std::filesystem::path& pat
   return keys;
 }
 
+uint32_t read_current_mtu(const Config& config) {
+  try {
+    return config.underlay_mtu_devices.empty() ? config.underlay_mtu
+                                               : io::read_underlay_mtu(config.underlay_mtu_devices);
+  } catch (const std::runtime_error&) {
+    return config.underlay_mtu;
+  }
+}
+
 }  // namespace overlay::daemon

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,8 @@ struct Config {
   std::string name;
   /// 0 if the file does not set it, until the start takes it from the device.
   uint32_t underlay_mtu = 0;
+  /// The devices from which `underlay_mtu` was read. Empty if the file sets it.
+  std::set<std::string> underlay_mtu_devices;
   std::filesystem::path control_key_file;
   std::filesystem::path state_directory;
   std::filesystem::path runtime_directory;
@@ -47,5 +50,8 @@ struct Config {
 /// Both throw common::InputError.
 Config load_config(const std::filesystem::path& path, wire::FormatSet build_formats);
 std::vector<wire::ControlKey> load_control_keys(const std::filesystem::path& path);
+
+/// The present MTU of `underlay_mtu_devices`. Without a usable one, `underlay_mtu`.
+uint32_t read_current_mtu(const Config& config);
 
 }  // namespace overlay::daemon

@@ -727,6 +727,12 @@ void Daemon::run_periodic_work() {
   if (!host_.data_plane) {
     return;
   }
+  // The workers have a fixed MTU. They can start again while the kernel has all traffic.
+  if (host_.state.get_tables().is_unmanaged(config_.uplink.address) && !handover_.is_active() &&
+      !adopted_ports_.has_classifier() && read_current_mtu(config_) != config_.underlay_mtu) {
+    spdlog::info("the underlay's MTU is no longer {}", config_.underlay_mtu);
+    throw RestartRequest();
+  }
   if (!handover_.is_active()) {
     host_.record->compact_log();
     drop_log_.collect_frames();

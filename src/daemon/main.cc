@@ -92,7 +92,8 @@ int run_daemon(Config config, Daemon::StartMode mode, bool should_detach) {
     return mode == Daemon::StartMode::kHandover ? kExitHandoverFailed : common::kExitInvalidInput;
   }
   if (config.underlay_mtu == 0) {
-    config.underlay_mtu = io::find_underlay_mtu(config.uplink);
+    config.underlay_mtu_devices = io::find_underlay_devices(config.uplink);
+    config.underlay_mtu = io::read_underlay_mtu(config.underlay_mtu_devices);
   }
   // Debian's Abseil otherwise takes one global lock for every lock in gRPC.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
@@ -113,6 +114,7 @@ int run_daemon(Config config, Daemon::StartMode mode, bool should_detach) {
       Daemon(config, kBuildCodecs, mode, report_ready).run_forever();
     } catch (const RestartRequest&) {
       mode = Daemon::StartMode::kRestart;
+      config.underlay_mtu = read_current_mtu(config);
     } catch (const ExitError& error) {
       spdlog::log(error.get_exit_status() == 0 ? spdlog::level::info : spdlog::level::err, "{}",
                   error.what());

@@ -11,7 +11,9 @@ namespace {
 
 constexpr uint32_t kDefaultUnderlayMtu = 1600;
 
-std::set<std::string> find_devices(const UplinkConfig& config) {
+}  // namespace
+
+std::set<std::string> find_underlay_devices(const UplinkConfig& config) {
   if (const auto* xdp = std::get_if<XdpUplinkConfig>(&config.device)) {
     return {xdp->interface};
   }
@@ -20,10 +22,7 @@ std::set<std::string> find_devices(const UplinkConfig& config) {
              : std::set<std::string>();
 }
 
-}  // namespace
-
-uint32_t find_underlay_mtu(const UplinkConfig& config) {
-  const std::set<std::string> names = find_devices(config);
+uint32_t read_underlay_mtu(const std::set<std::string>& names) {
   uint32_t mtu = names.empty() ? kDefaultUnderlayMtu : 0;
   for (const std::string& name : names) {
     mtu = std::max<uint32_t>(

@@ -1,5 +1,6 @@
 #include "controller/transport/mtu_check.h"
 
+#include "controller/adoption/wave_adoption.h"
 #include "controller/rollout/waves.h"
 #include "inventory/validation.h"
 
@@ -103,7 +104,12 @@ uint32_t get_underlay_mtu(const FleetState& state, uint32_t host_address) {
 UnderlayMtus collect_underlay_mtus(const FleetState& state) {
   UnderlayMtus mtus;
   for (const auto& [name, entry] : state.inventory.get_hosts()) {
-    mtus[entry.host.address()] = get_underlay_mtu(state, entry.host.address());
+    // A host sends the new format only once it is adopted, and then has the MTU of its overlayd.
+    const auto process = state.processes.find(name);
+    mtus[entry.host.address()] = is_adoptable(entry.host) && process != state.processes.end() &&
+                                         process->second.underlay_mtu() != 0
+                                     ? process->second.underlay_mtu()
+                                     : get_underlay_mtu(state, entry.host.address());
   }
   return mtus;
 }
