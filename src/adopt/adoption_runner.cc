@@ -117,7 +117,11 @@ std::string AdoptionRunner::run_command(const Command& command) const {
   try {
     ProcessResult result = run_process(arguments);
     if (!result.is_success) {
-      return extract_error(result.output);
+      std::string error = extract_error(result.output);
+      if (command.action() != Command::ACTION_CHECK) {
+        spdlog::warn("{}: {}", arguments[1], error);
+      }
+      return error;
     }
     absl::StripAsciiWhitespace(&result.output);
     spdlog::info("{}: {}", arguments[1], result.output);

@@ -33,8 +33,8 @@ def start_services(host):
                                 f'runtime_directory = "{host.runtime_directory}"\n'
                                 + host.config_path.read_text())
     assert "OVERLAY_CREDENTIALS" not in os.environ
-    host.start_process("agent", PROGRAM, "agent", f"--config={host.config_path}",
-                       *get_port_options(host))
+    host.agent = host.start_process("agent", PROGRAM, "agent", f"--config={host.config_path}",
+                                    *get_port_options(host))
     host.start_daemon()
 
 

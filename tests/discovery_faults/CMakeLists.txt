@@ -5,6 +5,7 @@ add_fleet_tests(discovery_faults test_crashes.py
   test_guest_leaves_or_arrives_while_a_host_process_is_down)
 add_fleet_tests(discovery_faults test_joining.py
   test_rollout_continues_without_a_refused_host_and_hands_back)
+add_fleet_tests(discovery_faults test_owners.py)
 add_fleet_tests(discovery_faults test_restore.py
   test_reports_repair_a_restored_inventory
   test_restore_does_not_interrupt_a_vm_that_the_snapshot_lacks

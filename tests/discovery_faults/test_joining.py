@@ -75,7 +75,7 @@ def test_hand_back_includes_a_host_whose_take_over_is_running(fleet):
         host.daemon.send_signal(signal.SIGCONT)
         rollback.result()
     wait_until(lambda: "take-over: " in host.get_log_path("agent").read_text(),
-               "the agent logs that the take-over has succeeded")
+               "the agent logs the outcome of the take-over")
     assert host.get_owner() == "kernel"
     assert not fleet.get_status()["hosts"][0]["is_managed"]
 

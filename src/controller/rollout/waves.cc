@@ -181,7 +181,7 @@ void pause_emptied_wave(Decision& decision, const schema::InventoryChange& chang
         return host != rollout.hosts.end();
       }
       const auto written = std::ranges::find(written_hosts, name, &schema::Host::name);
-      return std::ranges::binary_search(plan.unadopted_hosts(), name) &&
+      return plan.wave_index() == 0 && std::ranges::binary_search(plan.unadopted_hosts(), name) &&
              is_adoptable(written != written_hosts.end()
                               ? *written
                               : decision.state.inventory.find_host(name)->host);

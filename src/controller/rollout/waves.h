@@ -24,8 +24,8 @@ void abort_waves(Decision& decision, const std::string& reason);
 /// the current wave would wait for ever if the host stayed or became managed.
 void restore_wave_target(Decision& decision, const std::string& host_name);
 
-/// Pauses a running plan if `decision`, with `change`, takes the last host that is managed or to be
-/// adopted out of the current wave, whose bake time would then test nothing.
+/// Pauses a running plan if `decision`, with `change`, takes the last managed host out of the
+/// current wave, whose bake time would then test nothing. A canary counts before its adoption too.
 void pause_emptied_wave(Decision& decision, const schema::InventoryChange& change);
 
 /// Aborts an active plan and leaves the targets as they are. Forgets one that has ended, because
