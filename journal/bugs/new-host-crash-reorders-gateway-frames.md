@@ -1,14 +1,14 @@
 # A crash of a move's new host reorders a local gateway's frames
 
-Status: open. Severity 1. Found by an independent model tester of recorded runs with further addresses.
+Status: fixed. Severity 1. Found by an independent model tester of recorded runs with further addresses.
 
 **Trigger:** `overlayd` of a move's new host is killed before the switch-over, and started after it. The network's gateway runs on that host, and sends to the VM from an unlisted address.
 It also happens when the gateway is the VM that moves, to its receiver's host.
 
 **Observed:** About 100 frames at 200 frames/s arrive behind later ones, in every run. Flows from a primary, listed or shared address keep their order, and so does this one through a handover or a pause.
 
-**Cause, from reading the code:** Until the guest arrives, the frames wait in the kept relay. While `overlayd` is down, an unlisted address gets no annotation,
-so `divert_if_moving` in src/bridge/classifier/guest_port.h lets the bridge deliver the frames that follow the arrival. The next process then delivers the earlier ones.
-[old-host-crash-repeats-gateway-broadcasts](old-host-crash-repeats-gateway-broadcasts.md) has the same origin.
+**Cause:** While `overlayd` was down, the classifier gave an unlisted address no index, for the sake of release 0.2.0. It let the bridge deliver such frames after the arrival, past the earlier ones in the kept relay.
 
-**Test:** `tests/regression/record/new-host-crash-reorders-gateway-frames.py`, an expected failure.
+**Fix:** The classifier assigns indexes whether or not `overlayd` runs. Every supported release reads them.
+
+**Test:** `tests/regression/record/new-host-crash-reorders-gateway-frames.py`.

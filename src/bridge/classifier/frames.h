@@ -27,9 +27,6 @@ inline void record_learned_port(uint32_t vni, MacAddress mac, uint32_t slot_inde
   }
 }
 
-/// False if overlayd is down.
-inline bool reads_dynamic_indexes() { return find_hold_device(kNewPortHoldDevice) != 0; }
-
 /// Returns an index for the unlisted address `mac` of the gateway on `port`, or 0 if none is free.
 /// An index gets another address only when no relay can have a frame with it any more.
 inline uint64_t assign_dynamic_index(const SteeringDevice& port, MacAddress mac) {
@@ -70,8 +67,7 @@ inline uint64_t find_annotation(const SteeringDevice& origin, Slot& source, MacA
   if (const uint32_t* index = find_value(address_map, {mac, origin.vni, origin.slot})) {
     return make_annotation(*index);
   }
-  const uint64_t index =
-      source.is_gateway != 0 && reads_dynamic_indexes() ? assign_dynamic_index(origin, mac) : 0;
+  const uint64_t index = source.is_gateway != 0 ? assign_dynamic_index(origin, mac) : 0;
   return index != 0 ? make_annotation(index) : 0;
 }
 

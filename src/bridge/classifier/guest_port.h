@@ -164,10 +164,6 @@ inline int divert_if_moving(__sk_buff* skb, State& state, const SteeringDevice& 
   }
   const uint64_t annotation = find_annotation(origin, source, addresses.source);
   const bool is_annotated = annotation != 0;
-  if (!is_annotated && source.location >= kArrived && destination.location >= kArrived &&
-      !reads_dynamic_indexes()) {
-    return kContinue;
-  }
   // overlayd needs only one copy of a unicast frame that the bridge floods.
   if (!is_broadcast && ((addresses.destination != destination.mac &&
                          !is_secondary_address(device, destination, addresses.destination)) ||
