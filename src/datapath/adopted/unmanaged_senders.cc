@@ -12,13 +12,6 @@ constexpr protocol::Duration kPathMargin = std::chrono::milliseconds(5);
 /// How long direct frames wait for a relay host that does not answer.
 constexpr protocol::Duration kDrainTimeout = std::chrono::milliseconds(200);
 
-InboundWay get_direct_way(VmKey vm, wire::MacAddress destination) {
-  if (wire::is_multicast(destination)) {
-    return InboundWay::kBroadcast;
-  }
-  return destination == vm.mac ? InboundWay::kUnicast : InboundWay::kFurtherUnicast;
-}
-
 InboundStreamKey make_stream_key(VmKey vm, wire::Ipv4Address sender, const ValidatedFrame& frame,
                                  bool is_relayed) {
   return {vm, sender, is_relayed ? InboundWay::kRelay : get_direct_way(vm, frame.destination)};
@@ -177,9 +170,9 @@ void UnmanagedSenders::release_frames(const InboundStreamKey& key, const Vm* vm,
     pool.clear(stream.queue, kDropUnknownDestination);
     return;
   }
-  if (key.way == InboundWay::kBroadcast && has_old_host(vm)) {
+  if (key.way != InboundWay::kRelay && has_old_host(vm)) {
     moves_.engine.config.runtime_record->put_entry(
-        make_direct_flood_key(key.vm, vm->placement.get_current().version, key.sender), "");
+        make_direct_stream_key(key, vm->placement.get_current().version), "");
   }
   moves_.shared.direct_senders.insert(key);
   if (key.way == InboundWay::kUnicast || key.way == InboundWay::kFurtherUnicast) {
@@ -226,8 +219,7 @@ void UnmanagedSenders::follow_tables() {
   for (const auto& [key, value] : record.list_entries(protocol::RecordKind::kDirectFlood)) {
     // A starting process has no tables yet, and another worker's may be newer.
     if (protocol::to_version(moves_.tables.get_revision()) >= key.third &&
-        !has_old_host(
-            moves_.tables.find_vm({static_cast<uint32_t>(key.first >> 32), key.second}))) {
+        !has_old_host(moves_.tables.find_vm(get_direct_stream_vm(key)))) {
       record.erase_entry(key);
     }
   }

@@ -56,22 +56,58 @@ void Arrival::on_chunk(const wire::TransferChunk& chunk) {
   }
 }
 
-bool Arrival::is_late(const ValidatedFrame& frame, wire::MacAddress sender) const {
-  const auto is_granted = [&](wire::MacAddress source) {
-    // An unmanaged host needs no grant, and since the retirement may have sent newer frames.
-    if (const Vm* vm = moves_.tables.find_vm({vm_.key.vni, source});
-        vm == nullptr ? is_repeated() : is_on_unmanaged_host(*vm)) {
-      return is_repeated();
-    }
-    return (Peer::get_possible_lanes(frame.bytes) & grants_.get_lanes(vm_, source, 0)) == 0;
-  };
-  if (sender != 0) {
-    return is_granted(sender);
+std::vector<const Vm*> Arrival::list_senders(const ValidatedFrame& frame,
+                                             wire::MacAddress sender) const {
+  if (const Vm* vm = moves_.tables.find_vm({vm_.key.vni, sender != 0 ? sender : frame.source})) {
+    return {vm};
   }
-  const std::span<Vm* const> senders = vm_.network->extra_addresses.get_candidates(frame.source);
-  return senders.empty() || moves_.tables.find_vm({vm_.key.vni, frame.source}) != nullptr
-             ? is_granted(frame.source)
-             : std::ranges::all_of(senders, [&](const Vm* vm) { return is_granted(vm->key.mac); });
+  const std::span<Vm* const> candidates =
+      sender == 0 ? vm_.network->extra_addresses.get_candidates(frame.source)
+                  : std::span<Vm* const>();
+  return {candidates.begin(), candidates.end()};
+}
+
+bool Arrival::is_late(const ValidatedFrame& frame, std::span<const Vm* const> senders) const {
+  // An unmanaged host needs no grant, and since the retirement may have sent newer frames.
+  const auto is_granted = [&](const Vm* sender) {
+    return is_on_unmanaged_host(*sender) ? is_repeated()
+                                         : (Peer::get_possible_lanes(frame.bytes) &
+                                            grants_.get_lanes(vm_, sender->key.mac, 0)) == 0;
+  };
+  return senders.empty() ? is_repeated() : std::ranges::any_of(senders, is_granted);
+}
+
+bool Arrival::has_direct_stream(const ValidatedFrame& frame, const Vm& sender) const {
+  return is_on_unmanaged_host(sender) &&
+         moves_.engine.config.runtime_record->find_entry(make_direct_stream_key(
+             {vm_.key, sender.host, get_direct_way(vm_.key, frame.destination)}, version_));
+}
+
+bool Arrival::admit_frame(const ValidatedFrame& frame, wire::MacAddress sender_mac,
+                          bool& has_flooded_copies) {
+  Context& engine = moves_.engine;
+  const std::vector<const Vm*> senders = list_senders(frame, sender_mac);
+  if (is_late(frame, senders)) {
+    ++engine.counters[kDropLateAfterMove];
+    return false;
+  }
+  const bool is_direct =
+      std::ranges::any_of(senders, [&](const Vm* vm) { return has_direct_stream(frame, *vm); });
+  if (wire::is_multicast(frame.destination)) {
+    if (!is_direct && std::ranges::any_of(senders, [&](const Vm* vm) {
+          return was_unmanaged(moves_, *vm, arrived_at_);
+        })) {
+      moves_.shared.broadcast_copies.add_pulled_copy(vm_.key, frame.bytes, engine.now);
+      has_flooded_copies = true;
+    }
+    return !is_direct;
+  }
+  if (std::ranges::any_of(senders, [](const Vm* vm) { return is_on_unmanaged_host(*vm); }) &&
+      !moves_.shared.unicast_copies.admit_pulled_copy(vm_.key, frame.bytes, engine.now)) {
+    return false;
+  }
+  engine.counters[kDropLateAfterMove] += is_direct ? 1 : 0;
+  return !is_direct;
 }
 
 void Arrival::apply_batch(const wire::TransferBatch& batch) {
@@ -89,27 +125,12 @@ void Arrival::apply_batch(const wire::TransferBatch& batch) {
   bool has_flooded_copies = false;
   for (const wire::TransferBatch::ReceivedFrame& received : batch.received_frames()) {
     const std::optional<ValidatedFrame> frame = parse_frame(received.data(), wire::kMaxFrameSize);
-    if (!frame || (!received.is_signal() && is_late(*frame, received.sender_mac()))) {
+    if (!frame) {
       ++moves_.engine.counters[kDropLateAfterMove];
-      continue;
+    } else if (received.is_signal() ||
+               admit_frame(*frame, received.sender_mac(), has_flooded_copies)) {
+      admitted_frames.push_back(*frame);
     }
-    const Vm* source = moves_.tables.find_vm(
-        {vm_.key.vni, received.sender_mac() != 0 ? received.sender_mac() : frame->source});
-    const bool may_be_flooded = source != nullptr && was_unmanaged(moves_, *source, arrived_at_);
-    if (may_be_flooded && wire::is_multicast(frame->destination)) {
-      if (is_on_unmanaged_host(*source) &&
-          moves_.engine.config.runtime_record->find_entry(
-              make_direct_flood_key(vm_.key, version_, source->host))) {
-        continue;
-      }
-      moves_.shared.broadcast_copies.add_pulled_copy(vm_.key, frame->bytes, moves_.engine.now);
-      has_flooded_copies = true;
-    } else if (may_be_flooded && !received.is_signal() && is_on_unmanaged_host(*source) &&
-               !moves_.shared.unicast_copies.admit_pulled_copy(vm_.key, frame->bytes,
-                                                               moves_.engine.now)) {
-      continue;
-    }
-    admitted_frames.push_back(*frame);
   }
   if (has_flooded_copies) {
     moves_.shared.broadcast_copies.record_copies(

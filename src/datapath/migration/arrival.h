@@ -36,9 +36,17 @@ class Arrival {
   protocol::TransferReader& get_reader() { return reader_; }
 
  private:
-  /// True if newer frames of its flow may have been delivered, because its lane has been granted.
-  /// `sender` is the frame's VM, or 0 if the old host has not named it.
-  bool is_late(const ValidatedFrame& frame, wire::MacAddress sender) const;
+  /// The VMs that may have sent `frame`. `sender` is 0 if the old host has not named it.
+  std::vector<const Vm*> list_senders(const ValidatedFrame& frame, wire::MacAddress sender) const;
+  /// True if newer frames of its flow may have been delivered, because its lane has been granted
+  /// to one of `senders`.
+  bool is_late(const ValidatedFrame& frame, std::span<const Vm* const> senders) const;
+  /// True if the VM takes frames like `frame` directly from the unmanaged host of `sender`.
+  bool has_direct_stream(const ValidatedFrame& frame, const Vm& sender) const;
+  /// Returns false if the VM has got the pulled `frame`, or a newer one of its flow. Sets
+  /// `has_flooded_copies` if it adds the frame to the BroadcastCopies.
+  bool admit_frame(const ValidatedFrame& frame, wire::MacAddress sender_mac,
+                   bool& has_flooded_copies);
   void apply_batch(const wire::TransferBatch& batch);
   /// True if the old host has nothing left, and gets nothing more, that a route waits for.
   bool is_complete() const;

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "datapath/adopted/direct_senders.h"
 #include "protocol/migration/move_timer.h"
 #include "protocol/move_state.pb.h"
 #include "protocol/state_fields.h"
@@ -40,7 +41,8 @@ void BroadcastCopies::record_copies(VmKey vm, uint64_t version, protocol::Runtim
       }
     }
   }
-  record.put_entry(make_direct_flood_key(vm, version, 0), entry.SerializeAsString());
+  record.put_entry(make_direct_stream_key({vm, 0, InboundWay::kBroadcast}, version),
+                   entry.SerializeAsString());
 }
 
 void BroadcastCopies::load_copies(const protocol::RuntimeRecord& record) {
@@ -48,7 +50,7 @@ void BroadcastCopies::load_copies(const protocol::RuntimeRecord& record) {
   copies_.clear();
   for (const auto& [key, value] : record.list_entries(protocol::RecordKind::kDirectFlood)) {
     if (state::PulledCopies entry; entry.ParseFromString(value)) {
-      const VmKey vm = {static_cast<uint32_t>(key.first >> 32), key.second};
+      const VmKey vm = get_direct_stream_vm(key);
       for (const state::PulledCopies::Copy& copy : entry.copies()) {
         copies_.emplace(std::pair(vm, copy.hash()), protocol::read_time(copy.pulled_at()));
       }

@@ -8,14 +8,6 @@
 
 namespace overlay::datapath {
 
-/// The entry exists once the VM, in its stay of `version`, takes the broadcasts of the unmanaged
-/// host `sender` directly. The copies from its old host are then discarded. For `sender` 0, it
-/// holds the VM's recent BroadcastCopies.
-inline protocol::RecordKey make_direct_flood_key(VmKey vm, uint64_t version,
-                                                 wire::Ipv4Address sender) {
-  return {protocol::RecordKind::kDirectFlood, uint64_t{vm.vni} << 32 | sender, vm.mac, version};
-}
-
 size_t hash_frame(wire::Bytes frame);
 
 /// The broadcasts of unmanaged hosts that a moved VM has recently got from its old host. The first
