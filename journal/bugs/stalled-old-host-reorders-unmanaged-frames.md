@@ -1,9 +1,18 @@
 # Stalled old host reorders unmanaged frames
 
-Status: open. Severity 1. Found at fb0903a8 by an independent model tester of recorded runs.
+Status: fixed. Severity 1. Found at fb0903a8 by an independent model tester of recorded runs.
 
 **Trigger and effect:** `overlayd` of a move's old host is paused for 1.5 s across the switch-over, while a guest of a kernel VXLAN host sends to the VM. Up to 1,300 frames of that flow are reordered per move. The pause is a new trigger.
 
-**Likely cause:** Confirmed with `bridge monitor fdb`, whose output is in the script's timeline. The resumed old host sends the VM's queued frames to the unmanaged host, whose kernel learns the old host again, because the agent's entry is movable (src/adopt/fdb_sync.cc:133). The sender's next frames take the old host. Read: the new host delivers them with the pull, while it still holds the earlier direct frames (src/datapath/adopted/unmanaged_senders.cc:95). `Arrival::is_late` admits every pulled frame of an unmanaged sender (src/datapath/migration/arrival.cc:59).
+**Cause:** The resumed old host sent the VM's queued frames to the unmanaged host, whose kernel learned the old host again after its agent had written the new one.
+The sender's next frames took the old host, and the new host delivered them with the pull, ahead of the direct frames that it still held.
+
+**Fix:** After a stall of 20 ms, the old host leaves an armed VM's frames in its port until the next host has answered, for at most 200 ms. If the guest has arrived, they follow it with the pull.
+The new host also records each direct stream before its first frame, as it did for broadcasts, and discards that stream's later pulled frames.
+
+**Rejected:** A permanent entry until the retirement makes the kernel drop the old host's last frames on a slow path, without any fault.
+Recording the arrival only after the old host's drain loses 4.5 s of unmanaged hosts' frames whenever that host is dead.
+
+**Cost:** In a network with unmanaged hosts, a VM's frames wait for one round trip to the new host when its move is armed.
 
 **Test:** `tests/regression/record/stalled-old-host-reorders-unmanaged-frames.py`.

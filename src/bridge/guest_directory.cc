@@ -15,6 +15,9 @@ constexpr protocol::Duration kGracePeriod = std::chrono::milliseconds(500);
 /// A round whose count does not match by then has lost a frame to a full relay or a rate limit.
 constexpr protocol::Duration kRoundDuration = 2 * kGracePeriod;
 
+/// Longer than a frame stays in the relay of a running process.
+constexpr protocol::Duration kFormerPortLifetime = std::chrono::minutes(1);
+
 using SlotBits = std::array<uint64_t, kSlotWordCount>;
 
 }  // namespace
@@ -101,6 +104,8 @@ class GuestDirectory::Port final : public datapath::BridgePort {
     return location != kArriving && location != kArrived;
   }
 
+  bool has_port() override { return directory_.get_snapshot()->find_slot(vm_) != nullptr; }
+
   uint32_t get_backlog_count(int cpu) override {
     const auto snapshot = directory_.get_snapshot();
     return snapshot->state ? load_shared(snapshot->state->backlog_counts[cpu % kBacklogCountSize])
@@ -163,12 +168,16 @@ class GuestDirectory::Port final : public datapath::BridgePort {
     }
     const auto snapshot = directory_.get_snapshot();
     const SteeringSlot* slot = snapshot->find_slot(vm_);
-    if (index >= kFirstDynamicAddressIndex && slot != nullptr && snapshot->unlisted_addresses) {
-      const auto slot_index = static_cast<uint32_t>(slot - snapshot->slots.get());
+    const auto former = slot == nullptr ? directory_.find_former_port(vm_) : nullptr;
+    if (index >= kFirstDynamicAddressIndex && (slot != nullptr || former) &&
+        snapshot->unlisted_addresses) {
+      const auto slot_index =
+          former ? former->slot_index : static_cast<uint32_t>(slot - snapshot->slots.get());
       return snapshot->unlisted_addresses->find_entry({index, vm_.vni, slot_index}).value_or(0) &
              kMacMask;
     }
-    return snapshot->find_further_mac(slot, index);
+    return former && former->further_macs.contains(index) ? former->further_macs.at(index)
+                                                          : snapshot->find_further_mac(slot, index);
   }
 
   uint32_t get_exceeded_mtu(datapath::Annotation annotation) override {
@@ -197,6 +206,8 @@ class GuestDirectory::Port final : public datapath::BridgePort {
     const auto snapshot = directory_.get_snapshot();
     return std::ranges::all_of(std::array{vm_.mac, destination}, [&](wire::MacAddress mac) {
       const SteeringSlot* slot = snapshot->find_slot({vm_.vni, mac});
+      const auto former = slot == nullptr ? directory_.find_former_port({vm_.vni, mac}) : nullptr;
+      slot = former ? &former->slot : slot;
       return slot != nullptr && was_resident(*slot, static_cast<uint32_t>(annotation));
     });
   }
@@ -316,6 +327,32 @@ void GuestDirectory::announce_address(const AddressKey& key, uint32_t index) {
   const auto snapshot = get_snapshot();
   const std::scoped_lock lock(snapshot->announcement_mutex);
   snapshot->announced_macs[{&snapshot->slots.get()[key.slot], index}] = key.mac;
+}
+
+void GuestDirectory::record_former_port(datapath::VmKey vm, uint32_t slot_index) {
+  const auto snapshot = get_snapshot();
+  const SteeringSlot* slot = &snapshot->slots.get()[slot_index];
+  const auto now = std::chrono::steady_clock::now();
+  auto port = std::make_shared<FormerPort>(FormerPort{now, slot_index, *slot});
+  // Only this thread changes announced_macs.
+  for (const auto* macs : {&snapshot->further_macs, &std::as_const(snapshot->announced_macs)}) {
+    for (auto entry = macs->lower_bound({slot, 0});
+         entry != macs->end() && entry->first.first == slot; ++entry) {
+      port->further_macs[entry->first.second] = entry->second;
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(former_ports_, [&](const auto& entry) {
+    return now - entry.second->removal_time > kFormerPortLifetime;
+  });
+  former_ports_[vm] = std::move(port);
+}
+
+std::shared_ptr<const GuestDirectory::FormerPort> GuestDirectory::find_former_port(
+    datapath::VmKey vm) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = former_ports_.find(vm);
+  return entry != former_ports_.end() ? entry->second : nullptr;
 }
 
 GuestDrops GuestDirectory::get_drops(datapath::VmKey vm) {

@@ -1,6 +1,8 @@
 // Gives the workers access to the classifier's slots of their adopted VMs.
 #pragma once
 
+#include <chrono>
+#include <map>
 #include <mutex>
 
 #include "bridge/steering.h"
@@ -23,6 +25,9 @@ class GuestDirectory {
   /// `key`. They last until the next load_slots(), so a worker never has to wait for that call.
   void announce_slot(datapath::VmKey vm, uint32_t slot_index);
   void announce_address(const AddressKey& key, uint32_t index);
+  /// Call before `vm` loses the slot, whose residency has ended. Relays can still have frames
+  /// whose annotations refer to it.
+  void record_former_port(datapath::VmKey vm, uint32_t slot_index);
   /// The frames from and for `vm` that the classifier has dropped.
   GuestDrops get_drops(datapath::VmKey vm);
   bool is_loaded() const { return snapshot_ != nullptr; }
@@ -31,10 +36,21 @@ class GuestDirectory {
   struct Snapshot;
   class Port;
 
+  struct FormerPort {
+    std::chrono::steady_clock::time_point removal_time;
+    uint32_t slot_index;
+    SteeringSlot slot;
+    /// By address index.
+    std::map<uint32_t, wire::MacAddress> further_macs = {};
+  };
+
   std::shared_ptr<const Snapshot> get_snapshot();
+  /// Null if `vm` has lost no slot recently.
+  std::shared_ptr<const FormerPort> find_former_port(datapath::VmKey vm);
 
   std::mutex mutex_;
   std::shared_ptr<const Snapshot> snapshot_;
+  std::map<datapath::VmKey, std::shared_ptr<const FormerPort>> former_ports_;
 };
 
 }  // namespace overlay::bridge

@@ -273,7 +273,7 @@ void PortBinder::attach_ports(const Group& group) {
     awaited_claims_.erase(device->second.slot);
     if (const auto port = vni_by_port.find(ifindex);
         port == vni_by_port.end() || port->second != device->second.vni) {
-      clear_identity(steering_.get_slots()[device->second.slot]);
+      clear_identity(device->second.slot, device->second.vni);
     }
   }
 
@@ -480,7 +480,7 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     const uint32_t slot_index = slot_by_ifindex_[port.link->ifindex];
     uint64_t& mac = mac_by_ifindex[port.link->ifindex];
     if (mac != port.current_mac) {
-      clear_identity(steering_.get_slots()[slot_index]);
+      clear_identity(slot_index, vni);
     }
     const uint64_t tag_hash = mac != 0 ? network.vms_by_mac.at(mac).tag_hash : 0;
     const uint32_t carrier_id = get_carrier_id(links, *port.link);
@@ -489,7 +489,7 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
         mac == port.current_mac && (checked_carrier_id == 0 || checked_carrier_id == carrier_id);
     if (tag_hash != 0 && !is_same_guest &&
         read_port_mark(*port.link, PortMark::kTagHash) != make_tag_mark(tag_hash, carrier_id)) {
-      clear_identity(steering_.get_slots()[slot_index]);
+      clear_identity(slot_index, vni);
       if (std::exchange(mac, 0) == port.current_mac) {
         reused_ports.push_back(port.link);
       }
@@ -688,7 +688,8 @@ bool PortBinder::has_sent_early(SteeringSlot& slot, uint64_t mac) {
 }
 
 /// A slot goes from one VM to another only through this state.
-void PortBinder::clear_identity(SteeringSlot& slot) {
+void PortBinder::clear_identity(uint32_t slot_index, uint32_t vni) {
+  SteeringSlot& slot = steering_.get_slots()[slot_index];
   if (slot.mac != 0) {
     // A frame from before a departure must not count as the guest's next arrival.
     if (load_shared(slot.location) != kLocal) {
@@ -696,13 +697,16 @@ void PortBinder::clear_identity(SteeringSlot& slot) {
     }
     mark_claim_stale(slot, slot.mac);
     // Otherwise the guest's next frame would restore the awaited value, and cause no update.
-    if (const auto claim = awaited_claims_.find(&slot - steering_.get_slots().data());
+    if (const auto claim = awaited_claims_.find(slot_index);
         claim != awaited_claims_.end() && claim->second == slot.mac) {
       claim->second |= kStaleClaimFlag;
     }
     previous_macs_[&slot] = slot.mac;
     has_slot_changes_ = true;
     set_location(slot, {slot.mac}, {.location = kRemote});
+    if (guest_directory_ != nullptr) {
+      guest_directory_->record_former_port({vni, slot.mac}, slot_index);
+    }
     store_shared(slot.mac, 0);
     store_shared(slot.relay_ifindex, 0);
     store_shared(slot.is_confirmed, 0);

@@ -176,7 +176,7 @@ class PortBinder {
   void follow_tunnel_learning(const VxlanNetwork& network);
   /// True if the guest has sent from `mac` before its port was identified.
   bool has_sent_early(SteeringSlot& slot, uint64_t mac);
-  void clear_identity(SteeringSlot& slot);
+  void clear_identity(uint32_t slot_index, uint32_t vni);
   void write_addresses(uint32_t vni, const AdoptedNetwork& network,
                        const std::map<uint64_t, uint32_t>& slots);
   void remove_addresses(uint32_t vni, const AddressMap& kept_addresses);

@@ -7,6 +7,7 @@
 #include "daemon/event_stream.h"
 #include "daemon/membership/host_state.h"
 #include "daemon/record_file.h"
+#include "io/tap/guest_queues.h"
 
 namespace overlay::daemon {
 
@@ -25,6 +26,11 @@ struct HostResources {
   std::weak_ptr<const bridge::NewPortHold> new_port_hold;
   /// That of the old process, until AdoptedPorts continues with it.
   std::optional<bridge::NewPortHold::State> inherited_port_hold;
+  /// By the ifindex of the TAP device. MigrationQueueManager owns them.
+  std::map<int, std::weak_ptr<const io::tap::GuestQueues>> guest_queues;
+  /// The interface names and descriptors of the old process's, until MigrationQueueManager takes
+  /// them.
+  std::map<int, std::pair<std::string, std::vector<common::FileDescriptor>>> inherited_guest_queues;
 };
 
 }  // namespace overlay::daemon

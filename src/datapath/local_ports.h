@@ -31,7 +31,8 @@ struct LocalPort {
   bool can_poll() const { return load.network->blocking_count == 0; }
   bool can_send() const {
     return device != nullptr && !is_departed &&
-           (!device->bridge || (queue->kernel_wait_count == 0 && device->bridge->is_ready()));
+           (!device->bridge || (queue->kernel_wait_count == 0 && device->bridge->is_ready() &&
+                                (!is_leaving || device->bridge->has_port())));
   }
 
   VmKey key;
@@ -43,6 +44,8 @@ struct LocalPort {
   bool is_polled = false;
   /// The guest runs on another host, which pulls the queue.
   bool is_departed = false;
+  /// The guest is armed to move to another host, which may pull the queue once its port has gone.
+  bool is_leaving = false;
   /// The guest has run here since this process started, or the device cannot tell.
   bool has_had_guest = false;
   /// The guest is on a Linux bridge, which it shares with its network's other adopted guests.

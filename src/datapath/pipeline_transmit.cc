@@ -115,7 +115,9 @@ size_t Pipeline::forward_port_batch(LocalPort& port, size_t max_copy_count) {
   }
   size_t consumed_count = batch.frames.size();
   if (port.vm != nullptr) {
-    consumed_count = forward_frames(*port.vm, batch.frames, max_copy_count);
+    consumed_count = port.vm->is_moving && moves.must_defer_frames(*port.vm)
+                         ? 0
+                         : forward_frames(*port.vm, batch.frames, max_copy_count);
     for (const TooBigSignal& signal : batch.too_big_signals) {
       if (check_source(*port.vm, wire::load_mac(&signal.headers[6]))) {
         ++context.counters[kTooBig];

@@ -20,6 +20,16 @@ void ReceiveQueue::append_frames(std::span<SharedBytes> frames, protocol::Time n
   frame_count_ = frames_.size();
 }
 
+void ReceiveQueue::prepend_frames(Frames frames) {
+  const std::scoped_lock lock(removal_mutex_, mutex_);
+  for (; !frames.empty(); frames.pop_back()) {
+    memory_size_ += frames.back().get_memory_size();
+    frames_.push_front(std::move(frames.back()));
+  }
+  copied_count_ = 0;
+  frame_count_ = frames_.size();
+}
+
 ReceiveQueue::Frame ReceiveQueue::pop_frame() {
   Frame frame = std::move(frames_.front());
   frames_.pop_front();

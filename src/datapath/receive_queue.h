@@ -69,6 +69,8 @@ class ReceiveQueue {
   void append_frames(std::span<SharedBytes> frames, protocol::Time now,
                      const std::shared_ptr<const TooBigEvent>& too_big_event = nullptr,
                      wire::MacAddress sender = 0);
+  /// For frames that are older than all in the queue.
+  void prepend_frames(Frames frames);
   /// Offers up to `max_count` frames, at most kBatchSize, and returns how many were accepted.
   /// Without `may_wait`, it offers none and returns nothing while another worker is sending.
   std::optional<size_t> send_frames(size_t max_count, const Sender& sender, bool may_wait);

@@ -349,6 +349,9 @@ void Tables::set_placement(Vm& vm, protocol::Placement placement, VmListener& li
   set_local(vm, role != protocol::PortRole::kNone);
   if (vm.port != nullptr) {
     vm.port->is_departed = role == protocol::PortRole::kDeparted;
+    const wire::Ipv4Address next_host = vm.placement.get_next().host;
+    vm.port->is_leaving =
+        role == protocol::PortRole::kCurrent && next_host != 0 && next_host != address;
   }
 }
 

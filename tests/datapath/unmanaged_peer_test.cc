@@ -468,6 +468,39 @@ TEST_F(UnmanagedPeer, DirectFramesFollowThoseThroughTheOldHost) {
   expect_all_delivered();
 }
 
+TEST_F(UnmanagedPeer, NoPulledFrameFollowsADirectOneEvenAfterARestart) {
+  record_arrival();
+  send_stream(new_port.mac, {kNewHost});
+  for (const bool is_restarted : {false, true}) {
+    if (is_restarted) {
+      fleet.restart_host(kNewHost);
+      fleet.set_stage(kNewHost, STAGE_LEGACY);
+    }
+    send_from_kernel(new_port.mac, {kOldHost});
+    sent_frames.pop_back();
+    advance_time(500ms);
+    expect_all_delivered();
+    EXPECT_GE(fleet.get_engine(kNewHost).get_counters()[datapath::kDropLateAfterMove], 1);
+  }
+}
+
+TEST_F(UnmanagedPeer, AStalledOldHostPassesItsGuestsFramesToTheNewHost) {
+  old_port.guest_state = GuestState::kUnknown;
+  fleet.get_engine(kOldHost).update_guest_state(old_port.port_id);
+  advance_time(50ms);
+  fleet.send_frame(old_port, old_port.make_frame(peer.mac));
+  advance_time(50ms);
+  ASSERT_THAT(old_link.frames, SizeIs(1));
+  fleet.get_host(kOldHost).is_paused = true;
+  set_guest_running(new_port, true);
+  advance_time(1s);
+  fleet.get_host(kOldHost).is_paused = false;
+  fleet.send_frame(old_port, old_port.make_frame(peer.mac));
+  advance_time(500ms);
+  EXPECT_THAT(old_link.frames, SizeIs(1));
+  EXPECT_THAT(new_link.frames, SizeIs(1));
+}
+
 TEST_F(UnmanagedPeer, DirectFramesFollowThoseThatTheOldHostHasNotRead) {
   record_arrival();
   send_across_unread_frame();

@@ -110,7 +110,8 @@ void attach_shapers(bridge::Steering& steering, std::span<const bridge::Link> li
 
 AdoptedPorts::Classifier::Classifier(bridge::Steering steering, AdoptedPorts& owner)
     : steering(std::move(steering)),
-      leaving_guests(owner.loop_, owner.host_, netlink, owner.config_.runtime_directory),
+      leaving_guests(owner.loop_, owner.host_, netlink, owner.config_.runtime_directory,
+                     owner.is_paused_),
       shared_addresses(owner.loop_, netlink, this->steering),
       watch(owner.loop_.watch_descriptor(links.get_descriptor(), [this, &owner] {
         links.read_notifications();
@@ -701,6 +702,7 @@ void AdoptedPorts::update_ports() {
       bind_ports(*classifier_, {});
     } else {
       host_.inherited_port_hold.reset();
+      host_.inherited_guest_queues.clear();
       if (host_.data_plane) {
         for (const auto& [key, entry] : host_.data_plane->get_ports().get_entries()) {
           entry.port->set_guest_queues({});

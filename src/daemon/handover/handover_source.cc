@@ -71,6 +71,20 @@ admin::NewPortHold encode_port_hold(bridge::NewPortHold::State state, Descriptor
   return message;
 }
 
+void add_guest_queues(const HostResources& host, admin::Preparation& preparation,
+                      DescriptorList& descriptors) {
+  for (const auto& [ifindex, entry] : host.guest_queues) {
+    if (const auto queues = entry.lock()) {
+      admin::GuestQueues& message = *preparation.add_guest_queues();
+      message.set_ifindex(ifindex);
+      message.set_interface(queues->get_interface());
+      for (const common::FileDescriptor& descriptor : queues->get_descriptors()) {
+        message.add_descriptors(descriptors.add_duplicate(descriptor.get()));
+      }
+    }
+  }
+}
+
 void set_vm_key(schema::VmKey& key, datapath::VmKey vm) {
   key.set_vni(vm.vni);
   key.set_mac(vm.mac);
@@ -211,6 +225,7 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   preparation.set_has_long_queues(has_long_queues());
   add_unsaved_record(preparation, *host_.record);
   export_devices(*attempt, preparation, descriptors);
+  add_guest_queues(host_, preparation, descriptors);
   if (const auto hold = host_.new_port_hold.lock()) {
     *preparation.mutable_new_port_hold() = encode_port_hold(hold->export_state(), descriptors);
   }

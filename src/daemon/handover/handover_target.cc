@@ -151,6 +151,13 @@ HostResources import_preparation(const DataPlane::Dependencies& dependencies, Ev
   if (preparation.has_new_port_hold()) {
     host.inherited_port_hold = decode_port_hold(preparation.new_port_hold(), descriptors);
   }
+  for (const admin::GuestQueues& message : preparation.guest_queues()) {
+    for (const uint32_t index : message.descriptors()) {
+      auto& [interface, queues] = host.inherited_guest_queues[message.ifindex()];
+      interface = message.interface();
+      queues.push_back(descriptors.take(index));
+    }
+  }
   return host;
 }
 

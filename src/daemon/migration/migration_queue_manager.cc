@@ -1,6 +1,7 @@
 #include "daemon/migration/migration_queue_manager.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 
@@ -13,10 +14,11 @@
 namespace overlay::daemon {
 namespace {
 
-/// The hypervisor can exit or close its device before the new host has asked for the frames. The
-/// device then stays for one or two of these intervals, and keeps the guest's next port from being
-/// identified. The unread frames of a guest that has left keep it until the move's timeout.
+/// For a hypervisor that closes its device without exiting.
 constexpr protocol::Duration kExitCheckInterval = std::chrono::seconds(1);
+/// After a hypervisor's exit, for the frames that are on their way to its device. Until its
+/// release, the device keeps its name, and the guest's next port from being identified.
+constexpr protocol::Duration kReleaseDelay = std::chrono::milliseconds(10);
 /// Holds 50,000 packets a second for QEMU's default downtime of 300 ms.
 constexpr uint32_t kQueuePackets = 16384;
 /// The new host writes the old host's queue and the frames that the senders have held at once.
@@ -130,7 +132,7 @@ std::vector<std::string> MigrationQueueManager::follow_tables(bridge::Steering& 
     }
     if (is_leaving && link.has_carrier) {
       Guest& guest = guests_[link.ifindex] =
-          previous ? std::move(previous.mapped()) : open_guest(link);
+          previous ? std::move(previous.mapped()) : open_guest(key, link);
       if (!guest.has_left) {
         read_shapers(link, links, guest);
       }
@@ -149,6 +151,8 @@ std::vector<std::string> MigrationQueueManager::follow_tables(bridge::Steering& 
       entry.port->set_guest_queues({});
     }
   }
+  host_.inherited_guest_queues.clear();
+  std::erase_if(host_.guest_queues, [](const auto& entry) { return entry.second.expired(); });
   std::erase_if(raised_queues_,
                 [&](const auto& entry) { return index.find_link(entry.first) == nullptr; });
   end_arrivals(moving_ifindexes);
@@ -251,10 +255,18 @@ bool MigrationQueueManager::set_queue_length(bridge::Steering& steering, int ifi
   }
 }
 
-MigrationQueueManager::Guest MigrationQueueManager::open_guest(const bridge::Link& link) {
-  Guest guest;
+MigrationQueueManager::Guest MigrationQueueManager::open_guest(datapath::VmKey vm,
+                                                               const bridge::Link& link) {
+  Guest guest = {.vm = vm};
   try {
-    guest.queues = std::make_shared<io::tap::GuestQueues>(link.name);
+    if (auto inherited = host_.inherited_guest_queues.extract(link.ifindex)) {
+      auto& [interface, descriptors] = inherited.mapped();
+      guest.queues = std::make_shared<io::tap::GuestQueues>(interface, std::move(descriptors));
+    } else {
+      guest.queues = std::make_shared<io::tap::GuestQueues>(link.name);
+    }
+    host_.guest_queues[link.ifindex] = guest.queues;
+    watch_exit(guest);
   } catch (const std::runtime_error& error) {
     guest.error = error.what();
   }
@@ -292,24 +304,73 @@ std::optional<uint64_t> MigrationQueueManager::get_shaper_backlog(int ifindex, c
   return packet_count;
 }
 
+void MigrationQueueManager::watch_exit(Guest& guest) {
+  const pid_t pid = guest.queues->get_holder_pid();
+  if (pid == 0 || (guest.exit_watch && guest.exit_watch->pid == pid)) {
+    return;
+  }
+  guest.exit_watch.reset();
+  if (common::FileDescriptor pidfd(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))); pidfd) {
+    io::Poller::Watch watch = loop_.watch_descriptor(
+        pidfd.get(), [this] { timer_.start(protocol::Duration()); }, io::Poller::Trigger::kEdge);
+    guest.exit_watch =
+        std::make_unique<ExitWatch>(ExitWatch{pid, std::move(pidfd), std::move(watch)});
+  }
+}
+
+void MigrationQueueManager::leave_bridge(datapath::VmKey vm) {
+  const auto& ports = host_.data_plane->get_ports().get_entries();
+  if (const auto entry = ports.find(vm); entry != ports.end() && entry->second.port->bridge) {
+    host_.data_plane->run_on_worker(entry->second.worker_index,
+                                    [&](Worker&) { entry->second.port->bridge->leave_bridge(); });
+    // No worker writes to the relay after its present batch.
+    host_.data_plane->run_on_workers([](Worker&) {});
+  }
+}
+
+void MigrationQueueManager::release_device(Guest& guest) {
+  DataPlane& data_plane = *host_.data_plane;
+  const auto& ports = data_plane.get_ports().get_entries();
+  if (const auto entry = ports.find(guest.vm); entry != ports.end()) {
+    // That worker answers the new host's pull, which must not run between the two steps.
+    data_plane.run_on_worker(entry->second.worker_index, [&](Worker&) {
+      datapath::ReceiveQueue::Frames frames;
+      for (const datapath::OwnedFrame& frame : entry->second.port->take_unread_frames()) {
+        frames.push_back({get_monotonic_time(), {frame.begin(), frame.end()}});
+      }
+      data_plane.get_receive_queues().get_or_create(guest.vm)->prepend_frames(std::move(frames));
+    });
+  }
+  guest.queues.reset();
+  guest.exit_watch.reset();
+}
+
 void MigrationQueueManager::release_exited_guests() {
+  if (is_paused_()) {
+    timer_.start(kReleaseDelay);
+    return;
+  }
   const auto now = std::chrono::steady_clock::now();
+  protocol::Duration interval = kExitCheckInterval;
   for (auto& [ifindex, guest] : guests_) {
-    if (!guest.queues) {
-      continue;
-    }
-    if (!guest.exited_at) {
+    if (guest.queues && !guest.release_time) {
       guest.queues->refresh_header_size();
-      guest.exited_at =
-          guest.queues->is_open_in_other_process() ? std::nullopt : std::optional(now);
-    } else if (!guest.has_left || !guest.queues->has_frames() ||
-               now - *guest.exited_at >= protocol::kMoveTimeout) {
-      guest.queues.reset();
+      if (guest.queues->is_open_in_other_process()) {
+        watch_exit(guest);
+        continue;
+      }
+      leave_bridge(guest.vm);
+      guest.has_left = true;
+      guest.release_time = std::chrono::steady_clock::now() + kReleaseDelay;
+    } else if (guest.queues && now >= *guest.release_time &&
+               !guest.queues->has_frames_in_shaper()) {
+      release_device(guest);
     }
+    interval = guest.queues ? kReleaseDelay : interval;
   }
   check_shapers(/*is_poll=*/false);
   if (!guests_.empty()) {
-    timer_.start(kExitCheckInterval);
+    timer_.start(interval);
   }
 }
 

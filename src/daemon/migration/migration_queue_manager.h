@@ -18,9 +18,12 @@ namespace overlay::daemon {
 
 class MigrationQueueManager {
  public:
-  MigrationQueueManager(EventLoop& loop, const HostResources& host, bridge::Netlink& netlink,
-                        std::filesystem::path runtime_directory)
-      : host_(host),
+  /// `is_paused` is true while another process may be taking over.
+  MigrationQueueManager(EventLoop& loop, HostResources& host, bridge::Netlink& netlink,
+                        std::filesystem::path runtime_directory, std::function<bool()> is_paused)
+      : loop_(loop),
+        host_(host),
+        is_paused_(std::move(is_paused)),
         netlink_(netlink),
         runtime_directory_(std::move(runtime_directory)),
         timer_(loop, [this] { release_exited_guests(); }),
@@ -34,11 +37,20 @@ class MigrationQueueManager {
   void on_guest_arrival(int port_ifindex);
 
  private:
+  struct ExitWatch {
+    pid_t pid;
+    common::FileDescriptor pidfd;
+    io::Poller::Watch watch;
+  };
+
   struct Guest {
+    datapath::VmKey vm;
     /// Null after `error`, or once the hypervisor has exited or closed the device.
     std::shared_ptr<io::tap::GuestQueues> queues;
     std::string error;
-    std::optional<std::chrono::steady_clock::time_point> exited_at;
+    std::unique_ptr<ExitWatch> exit_watch;
+    /// Set once the hypervisor has exited or closed the device.
+    std::optional<std::chrono::steady_clock::time_point> release_time;
     /// The bridge gives the port no further frame.
     bool has_left = false;
     /// The ifb devices to which the port's filters redirect its frames, and the port itself if the
@@ -66,7 +78,13 @@ class MigrationQueueManager {
   /// Only one, because that searches all processes.
   void restore_oldest_queue(bridge::Steering& steering, std::span<const bridge::Link> links);
   bool set_queue_length(bridge::Steering& steering, int ifindex, uint32_t length);
-  Guest open_guest(const bridge::Link& link);
+  Guest open_guest(datapath::VmKey vm, const bridge::Link& link);
+  /// Runs release_exited_guests() as soon as the process that has the guest's device open exits.
+  void watch_exit(Guest& guest);
+  /// Makes further frames for the guest wait in its port's queue.
+  void leave_bridge(datapath::VmKey vm);
+  /// Moves the frames in the guest's device to the front of that queue, and closes the device.
+  void release_device(Guest& guest);
   void read_shapers(const bridge::Link& link, std::span<const bridge::Link> links, Guest& guest);
   /// Netlink::get_shaper_backlog() of the port and its ifb devices together.
   std::optional<uint64_t> get_shaper_backlog(int ifindex, const Guest& guest);
@@ -78,7 +96,9 @@ class MigrationQueueManager {
   /// With `is_poll`, only those of the guests that have left.
   void check_shapers(bool is_poll);
 
-  const HostResources& host_;
+  EventLoop& loop_;
+  HostResources& host_;
+  std::function<bool()> is_paused_;
   bridge::Netlink& netlink_;
   std::filesystem::path runtime_directory_;
   bool has_restored_shapers_ = false;

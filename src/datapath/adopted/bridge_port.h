@@ -15,14 +15,16 @@ using Annotation = wire::MacAddress;
 
 /// An adopted VM's port on its Linux bridge. The bridge carries the frames between two local guests
 /// by itself, except around a move of either: it then diverts them to the engine. Any worker may
-/// call is_ready() and make_shared_copy(). The other methods belong to the one that polls the VM's
-/// port.
+/// call is_ready(), has_port(), has_arrived() and make_shared_copy(). The other methods belong to
+/// the one that polls the VM's port.
 class BridgePort {
  public:
   virtual ~BridgePort() = default;
 
   /// False until the bridge has the forwarding entry of a guest that moves here.
   virtual bool is_ready() = 0;
+  /// False while no port of the bridge is identified as the VM's.
+  virtual bool has_port() { return true; }
   /// Returns what to write to the relay so that this guest and those with `other_macs` each get
   /// the group-addressed `frame`. Empty if each needs its own copy.
   virtual std::vector<uint8_t> make_shared_copy(wire::Bytes frame,

@@ -24,6 +24,13 @@ bool is_for_local_vms(const Tables& tables, const Vm& source, wire::MacAddress d
   return !receivers.empty() && std::ranges::all_of(receivers, is_local);
 }
 
+/// True if the guest has come to the host at `address` in an unordered move, and the tables still
+/// have it on its old host.
+bool has_unrecorded_arrival(const Vm& vm, wire::Ipv4Address address) {
+  return vm.placement.get_unordered_host() == address && vm.port->has_bridge() &&
+         vm.port->device->bridge->has_arrived();
+}
+
 }  // namespace
 
 ValidatedFrame Pipeline::remove_annotation(const Vm& source, wire::Bytes bytes, size_t index) {
@@ -69,7 +76,11 @@ void Pipeline::forward_annotated_frame(Vm& source, size_t index) {
     }
     if (!is_shared ||
         std::ranges::count(addresses.get_receivers(frame.destination), destination) == 0) {
-      forward_to_vm(source, *destination, frame);
+      if (has_unrecorded_arrival(*destination, context.config.address)) {
+        deliver_locally(source, *destination, frame);
+      } else {
+        forward_to_vm(source, *destination, frame);
+      }
     }
     schedule_resume(bridge);
   } else if (!wire::is_multicast(frame.destination)) {

@@ -31,6 +31,11 @@ bool is_same_location(const wire::VmLocation& location, const Vm& vm) {
   return location.version() == vm.placement.get_current().version && location.host() == vm.host;
 }
 
+bool has_unmanaged_member(const Network& network) {
+  return std::ranges::any_of(network.vms,
+                             [](const auto& entry) { return is_on_unmanaged_host(*entry.second); });
+}
+
 wire::Ipv4Address MoveContext::get_old_host(const Vm& vm) const {
   const protocol::Location& location = vm.placement.get_current();
   const auto missed = missed_moves.find(vm.key);

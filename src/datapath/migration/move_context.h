@@ -50,6 +50,7 @@ inline bool uses_routes(const PeerPointer& peer) {
   return peer == nullptr || !peer.get_host().is_unmanaged();
 }
 inline bool is_on_unmanaged_host(const Vm& vm) { return !uses_routes(vm.peer); }
+bool has_unmanaged_member(const Network& network);
 
 /// What the parts of one worker's moves share: their view of the host, and their outbox.
 struct MoveContext {

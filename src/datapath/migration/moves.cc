@@ -288,6 +288,11 @@ void Moves::on_guest_frames(const Vm& source) {
   }
 }
 
+bool Moves::must_defer_frames(const Vm& source) {
+  const auto port = ports_.find(source.key);
+  return port != ports_.end() && port->second.must_defer_frames();
+}
+
 bool Moves::hold_frame(const Vm& source, const Vm& destination, const ValidatedFrame& frame) {
   const auto port = ports_.find(source.key);
   if (port == ports_.end()) {
@@ -450,10 +455,8 @@ bool Moves::has_unmanaged_drain() {
     const Vm* vm = moves_.tables.find_vm({message->vni(), message->vm().mac()});
     if (vm != nullptr && message->has_pull_request()) {
       const uint64_t sync_id = message->pull_request().sync_id();
-      has_drain |= std::exchange(sync_id_, sync_id) != sync_id &&
-                   std::ranges::any_of(vm->network->vms, [](const auto& entry) {
-                     return is_on_unmanaged_host(*entry.second);
-                   });
+      has_drain |=
+          std::exchange(sync_id_, sync_id) != sync_id && has_unmanaged_member(*vm->network);
     } else if (vm != nullptr && message->has_location_nonce()) {
       has_drain |= vm->placement.has_relay_host(moves_.get_address());
     }

@@ -30,6 +30,8 @@ class Moves final : public VmListener, public MessageHandler {
 
   /// `source` is moving, and its guest has sent frames.
   void on_guest_frames(const Vm& source);
+  /// See MovingPort::must_defer_frames().
+  bool must_defer_frames(const Vm& source);
   /// For a frame that needs_route(). Returns false if it may be sent.
   bool hold_frame(const Vm& source, const Vm& destination, const ValidatedFrame& frame);
   /// True if no frame from the local `source` to `destination` waits for a move.

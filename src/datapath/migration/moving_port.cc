@@ -11,6 +11,12 @@ namespace {
 /// The frames of a guest on a bridge may end in a filter, or in a relay that no process reads.
 constexpr protocol::Duration kArrivalPollInterval = std::chrono::milliseconds(50);
 
+constexpr protocol::Duration kStallCheckInterval = std::chrono::milliseconds(10);
+/// Less than a guest's downtime, the commit of its arrival and an agent's update take together.
+constexpr protocol::Duration kMinStallDuration = 2 * kStallCheckInterval;
+/// How long the guest's frames wait after a stall for a next host that does not answer.
+constexpr protocol::Duration kStallReplyTimeout = std::chrono::milliseconds(200);
+
 /// More than a port can queue: 8,192 packets of 64 segments.
 constexpr size_t kMaxQueuedFrameCount = size_t{8192} * 64;
 
@@ -56,6 +62,23 @@ void MovingPort::on_guest_seen() {
   }
 }
 
+void MovingPort::detect_stall() {
+  const protocol::Time now = moves_.engine.now;
+  if (now - kMinStallDuration > std::exchange(stall_check_time_, now) &&
+      has_unmanaged_member(*vm_.network)) {
+    stall_end_time_ = now;
+  }
+}
+
+bool MovingPort::must_defer_frames() {
+  if (!vm_.port->is_leaving || vm_.port->device->get_guest_state() != GuestState::kUnknown) {
+    return false;
+  }
+  detect_stall();
+  return confirmed_at_ < stall_end_time_ &&
+         moves_.engine.now < stall_end_time_ + kStallReplyTimeout;
+}
+
 bool MovingPort::hold_frame(const Vm& destination, const ValidatedFrame& frame) {
   if (get_role() == PortRole::kDeparted && (!departure_ || departure_->has_started() ||
                                             vm_.placement.get_current().previous_host == 0)) {
@@ -92,7 +115,10 @@ void MovingPort::on_message(wire::Ipv4Address sender, const wire::MoveMessage& m
 }
 
 void MovingPort::locate_guest() {
-  if (get_role() == PortRole::kArmed && vm_.port->has_bridge()) {
+  const bool awaits_guest =
+      get_role() == PortRole::kArmed ||
+      (vm_.placement.get_unordered_host() == moves_.get_address() && !has_unordered_arrival_);
+  if (awaits_guest && vm_.port->has_bridge()) {
     if (vm_.port->device->bridge->has_arrived()) {
       on_guest_seen();
     }
@@ -103,6 +129,14 @@ void MovingPort::locate_guest() {
   if (state == GuestState::kAttached || (state == GuestState::kUnknown && host == 0)) {
     confirmed_at_ = moves_.engine.now;
   }
+  if (state == GuestState::kUnknown && vm_.port->is_leaving) {
+    detect_stall();
+    // The frames that were read back from an exited hypervisor's device must expire too.
+    if (!vm_.port->queue->empty()) {
+      moves_.ports.schedule_retry();
+    }
+    moves_.schedule_update(moves_.engine.now + kStallCheckInterval);
+  }
   if (state == GuestState::kAttached && !departure_) {
     on_guest_seen();
   } else if (host != 0 && host != moves_.get_address()) {
@@ -112,7 +146,7 @@ void MovingPort::locate_guest() {
     moves_.schedule_update(location_timer_.get_deadline());
   }
   if (state == GuestState::kUnknown && get_role() == PortRole::kCurrent &&
-      std::max(confirmed_at_, emptied_at_) < outgoing_.get_renewal_time()) {
+      std::max(confirmed_at_, emptied_at_) < outgoing_.get_renewal_time() && !must_defer_frames()) {
     read_unconfirmed_frames();
   }
 }

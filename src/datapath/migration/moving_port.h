@@ -15,6 +15,10 @@ class MovingPort {
   void follow_tables();
   /// The guest runs here. If the port is armed, that is its arrival.
   void on_guest_seen();
+  /// Call between reading the guest's frames and forwarding them. True if they must stay in the
+  /// port, because the guest may have left during a stall of this worker. A kernel would learn this
+  /// host from them again, and send newer frames here than to the new host.
+  bool must_defer_frames();
   /// Returns false if the frame may be sent.
   bool hold_frame(const Vm& destination, const ValidatedFrame& frame);
   /// `message` is about a VM of the port's network.
@@ -35,6 +39,8 @@ class MovingPort {
   };
 
   protocol::PortRole get_role() const { return vm_.placement.get_role(moves_.get_address()); }
+  /// Advances `stall_end_time_` if this worker has stalled since the previous call.
+  void detect_stall();
   /// A port without its guest asks the VM's other host, which knows of its arrival and of this
   /// host's retirement.
   void locate_guest();
@@ -68,6 +74,8 @@ class MovingPort {
   protocol::Time emptied_at_ = protocol::kDistantPast;
   /// The frames that read_unconfirmed_frames() has read since then.
   size_t unconfirmed_read_count_ = 0;
+  protocol::Time stall_check_time_ = protocol::kDistantPast;
+  protocol::Time stall_end_time_ = protocol::kDistantPast;
   protocol::MoveTimer location_timer_;
   bool has_unordered_arrival_ = false;
   schema::MoveProgress notified_progress_ = schema::MOVE_PROGRESS_NONE;

@@ -103,10 +103,9 @@ void append_frames(const wire::offload::OffloadHeader& header, wire::MutableByte
   }
 }
 
-/// Returns copies of the first other process's descriptors for `interface`, and sets `fdinfo_path`
-/// to the fdinfo file of one of them.
-std::vector<common::FileDescriptor> duplicate_queues(const std::string& interface,
-                                                     fs::path& fdinfo_path) {
+}  // namespace
+
+std::vector<common::FileDescriptor> GuestQueues::duplicate_queues() {
   std::vector<common::FileDescriptor> queues;
   for (const int pid : list_numbered_entries("/proc")) {
     const fs::path directory = fmt::format("/proc/{}", pid);
@@ -116,12 +115,12 @@ std::vector<common::FileDescriptor> duplicate_queues(const std::string& interfac
     const common::FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
     for (const int number : list_numbered_entries(directory / "fdinfo")) {
       const fs::path path = directory / "fdinfo" / std::to_string(number);
-      if (names_interface(path, interface)) {
+      if (names_interface(path, interface_)) {
         common::FileDescriptor queue(
             static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), number, 0)));
-        if (is_queue_of(queue, interface)) {
+        if (is_queue_of(queue, interface_)) {
           queues.push_back(std::move(queue));
-          fdinfo_path = path;
+          holder_ = {pid, path};
         }
       }
     }
@@ -132,14 +131,17 @@ std::vector<common::FileDescriptor> duplicate_queues(const std::string& interfac
   return queues;
 }
 
-}  // namespace
-
 GuestQueues::GuestQueues(const std::string& interface) : interface_(interface) {
-  queues_ = duplicate_queues(interface, fdinfo_path_);
+  queues_ = duplicate_queues();
   if (queues_.empty()) {
     throw std::runtime_error(fmt::format(
         "found no process with TAP device {} open; overlayd needs CAP_SYS_PTRACE", interface));
   }
+  refresh_header_size();
+}
+
+GuestQueues::GuestQueues(std::string interface, std::vector<common::FileDescriptor> queues)
+    : interface_(std::move(interface)), queues_(std::move(queues)) {
   refresh_header_size();
 }
 
@@ -151,8 +153,7 @@ bool GuestQueues::is_open_in_other_process() {
     interface_ = request.ifr_name;
   }
   // libvirt closes its descriptor once it has passed it to the hypervisor.
-  return names_interface(fdinfo_path_, interface_) ||
-         !duplicate_queues(interface_, fdinfo_path_).empty();
+  return names_interface(holder_.fdinfo_path, interface_) || !duplicate_queues().empty();
 }
 
 bool GuestQueues::has_frames() const {

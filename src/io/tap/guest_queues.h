@@ -20,7 +20,13 @@ class GuestQueues {
   /// Duplicates the descriptors that a process of this network namespace has for `interface`.
   /// Throws std::runtime_error if there is none, as without CAP_SYS_PTRACE.
   explicit GuestQueues(const std::string& interface);
+  /// Continues with the descriptors of the previous overlayd process. `queues` is not empty.
+  GuestQueues(std::string interface, std::vector<common::FileDescriptor> queues);
 
+  const std::string& get_interface() const { return interface_; }
+  const std::vector<common::FileDescriptor>& get_descriptors() const { return queues_; }
+  /// The other process that was last found to have the device open, or 0.
+  pid_t get_holder_pid() const { return holder_.pid; }
   /// Follows the guest's negotiation of features. It waits for the RTNL lock, so no worker calls
   /// it.
   void refresh_header_size() const;
@@ -45,9 +51,17 @@ class GuestQueues {
  private:
   using Clock = std::chrono::steady_clock;
 
+  struct Holder {
+    pid_t pid = 0;
+    /// That of one of its descriptors for the device.
+    std::filesystem::path fdinfo_path;
+  };
+
+  /// Returns copies of the first other process's descriptors for the device, and sets `holder_`.
+  std::vector<common::FileDescriptor> duplicate_queues();
+
   std::string interface_;
-  /// The fdinfo file of the other process's descriptor that was last found.
-  std::filesystem::path fdinfo_path_;
+  Holder holder_;
   std::vector<common::FileDescriptor> queues_;
   mutable std::atomic<size_t> header_size_ = 0;
   mutable std::atomic<bool> is_shaper_backlogged_ = false;
