@@ -17,6 +17,11 @@ constexpr size_t kMaxQuoteSize = 1000;
 /// For a lease, a drain, a search on the lane's path and a scan of the others.
 constexpr int kMaxMeasurementRoundCount = 16;
 
+bool has_too_big_reply(wire::Bytes frame, size_t max_frame_size) {
+  std::array<uint8_t, wire::kMaxTooBigReplySize> reply;
+  return wire::build_too_big_reply(frame, max_frame_size - wire::kEthernetHeaderSize, reply) != 0;
+}
+
 /// A time after which no frame that the fenced path has delivered was sent.
 Time get_last_delivery(const wire::ControlMessage& reply, const paths::LastFrame& last_frame,
                        const protocol::PeerSession& session, Time now) {
@@ -211,6 +216,13 @@ bool Peer::release_first_frame(Backlog::Turn turn, const HeldFrame& head) {
   }
   if (fit == Fit::kUnknown) {
     return false;
+  }
+  // As kernel VXLAN, it fragments the outer packet if no reply can tell the guest the route's MTU.
+  if (const size_t overhead = wire::kOuterHeaderSize + header->size;
+      fit == Fit::kTooBig && session_.is_unleased() &&
+      overhead + get_wire_size(head) <= unleased_mtu_.get_fragmented_limit(context_.now) &&
+      !has_too_big_reply(head.get_bytes(), get_size_limit(lane) - overhead)) {
+    fit = Fit::kFits;
   }
   session_.on_lease_used(format, context_.now);
   HeldFrame* frame = backlog_.release_frame(turn);

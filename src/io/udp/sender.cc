@@ -103,7 +103,7 @@ void Sender::set_checksum_omitted(uint8_t lane, bool is_omitted) {
 void Sender::set_fragmentable(uint8_t lane, bool is_fragmentable) {
   if (fragmentable_lanes_[lane] != is_fragmentable) {
     set_socket_option(sockets_[lane].sender.get(), IPPROTO_IP, IP_MTU_DISCOVER,
-                      is_fragmentable ? IP_PMTUDISC_OMIT : IP_PMTUDISC_PROBE);
+                      is_fragmentable ? IP_PMTUDISC_DONT : IP_PMTUDISC_PROBE);
     fragmentable_lanes_[lane] = is_fragmentable;
   }
 }

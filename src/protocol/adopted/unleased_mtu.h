@@ -17,16 +17,17 @@ class UnleasedMtu {
   void set_route_mtu(uint32_t mtu) {
     route_mtu_ = mtu == 0 ? UINT16_MAX : std::clamp<uint32_t>(mtu, kMinPathMtu, UINT16_MAX);
   }
-  uint16_t get_limit(Time now) const {
-    const uint16_t limit = std::min(configured_mtu_, route_mtu_);
-    return now < reported_until_ ? std::min(limit, reported_mtu_) : limit;
+  uint16_t get_limit(Time now) const { return std::min(get_fragmented_limit(now), route_mtu_); }
+  /// Linux fragments a packet that exceeds only the MTU of the route.
+  uint16_t get_fragmented_limit(Time now) const {
+    return now < reported_until_ ? std::min(configured_mtu_, reported_mtu_) : configured_mtu_;
   }
   /// Returns false if `mtu` is ignored.
   bool on_reported_mtu(uint16_t mtu, Time now) {
     if (mtu < kMinPathMtu || mtu >= configured_mtu_) {
       return false;
     }
-    reported_mtu_ = std::min(mtu, get_limit(now));
+    reported_mtu_ = std::min(mtu, get_fragmented_limit(now));
     reported_until_ = now + kReportLifetime;
     return true;
   }
