@@ -11,9 +11,12 @@ namespace overlay::adopt {
 namespace {
 
 using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 
 /// Longer than a controller takes to notice a host that has stopped.
 constexpr auto kPeerTimeout = 10s;
+/// Longer than a host takes to reconnect to a controller.
+constexpr auto kDownTimeout = 3s;
 constexpr auto kIcmpTimeout = 200ms;
 
 }  // namespace
@@ -24,22 +27,37 @@ std::vector<std::string> list_delivery_problems(const HostView& view, LiveDaemon
   daemon.bind_ports();
   const std::set<uint32_t> peers = view.list_peers();
   std::set<uint32_t> silent_peers = peers;
-  for (const auto deadline = std::chrono::steady_clock::now() + kPeerTimeout;
-       !silent_peers.empty() && std::chrono::steady_clock::now() < deadline;) {
+  // Since when each silent peer has seemed to be down. One late report or lost echo proves nothing.
+  std::map<uint32_t, Clock::time_point> down_times;
+  bool is_first_round = true;
+  for (const auto deadline = Clock::now() + kPeerTimeout;
+       !silent_peers.empty() &&
+       (Clock::now() < deadline ||
+        (!down_times.empty() && Clock::now() < deadline + kDownTimeout));) {
     const std::set<uint32_t> echo_hosts = list_echo_hosts();
-    std::erase_if(silent_peers, [&](uint32_t peer) { return !echo_hosts.contains(peer); });
+    if (std::exchange(is_first_round, false)) {
+      std::erase_if(silent_peers, [&](uint32_t peer) { return !echo_hosts.contains(peer); });
+    }
     if (silent_peers.empty()) {
       break;
     }
     silent_peers = daemon.find_silent_peers(silent_peers, /*accepts_any_format=*/view.is_managed);
-    if (!silent_peers.empty()) {
-      // The kernel does not reach a peer either that alone answers no ICMP echo.
-      const std::set<uint32_t> reachable_peers =
-          io::EchoProber(view.address).probe_peers(peers, kIcmpTimeout);
-      std::erase_if(silent_peers, [&](uint32_t peer) {
-        return !reachable_peers.empty() && !reachable_peers.contains(peer);
-      });
+    if (silent_peers.empty()) {
+      break;
     }
+    // The kernel does not reach a peer either that alone answers no ICMP echo.
+    const std::set<uint32_t> reachable_peers =
+        io::EchoProber(view.address).probe_peers(peers, kIcmpTimeout);
+    const auto previous_times = std::exchange(down_times, {});
+    std::erase_if(silent_peers, [&](uint32_t peer) {
+      if (echo_hosts.contains(peer) &&
+          (reachable_peers.empty() || reachable_peers.contains(peer))) {
+        return false;
+      }
+      const auto previous = previous_times.find(peer);
+      down_times[peer] = previous != previous_times.end() ? previous->second : Clock::now();
+      return Clock::now() >= down_times[peer] + kDownTimeout;
+    });
   }
 
   std::vector<std::string> problems;

@@ -33,6 +33,10 @@ void EchoHandler::handle_message(const InboundPacket& packet, const wire::Contro
   const uint8_t lane = message.type == kEchoRequest ? message.lane : message.reply_lane;
   if (!wire::is_lane_port(packet.source_port) || packet.source_port % wire::kLaneCount != lane) {
     ++context_.counters[kDropControlInvalid];
+    if (message.type == kEchoReply) {
+      uint8_t& count = translated_counts_[packet.source];
+      count = std::min<size_t>(count + 1, wire::kLaneCount);
+    }
     return;
   }
   if (message.type == kEchoRequest) {
@@ -46,6 +50,11 @@ void EchoHandler::handle_message(const InboundPacket& packet, const wire::Contro
       transmitter_.add_reply_sweep(packet.source, reply);
     } else {
       transmitter_.add_reply(packet.source, reply);
+    }
+  } else if (const auto count = translated_counts_.find(packet.source);
+             count != translated_counts_.end()) {
+    if (--count->second == 0) {
+      translated_counts_.erase(count);
     }
   } else if (message.format == packet.format) {
     protocol::Time& time = replies_[{packet.source, packet.format}];

@@ -38,6 +38,9 @@ class EchoHandler final : private MessageHandler {
   Context& context_;
   Transmitter& transmitter_;
   Replies replies_;
+  /// By peer. NAT can choose a valid source port by chance, so each reply from an invalid one
+  /// cancels a later reply.
+  absl::flat_hash_map<wire::Ipv4Address, uint8_t> translated_counts_;
   /// The requests from all ports of a peer arrive together, and get one sweep.
   wire::Ipv4Address swept_peer_ = 0;
   protocol::Time swept_at_ = protocol::kDistantPast;

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """take-over must refuse if source port translation would cut a working pair.
 
-h1 masquerades its UDP packets with random source ports, which kernel VXLAN tolerates.
+h1 masquerades its UDP packets with random source ports, which kernel VXLAN tolerates. One
+lane gets the port of the same lane of another worker, as it can by chance.
 With --control, it has no such rule.
 """
 
@@ -14,6 +15,7 @@ FRAME_COUNT = 20
 RULESET = """table ip translation {
   chain postrouting {
     type nat hook postrouting priority srcnat
+    oifname eth0 udp sport 61447 masquerade to :61463
     oifname eth0 meta l4proto udp masquerade fully-random
   }
 }"""
