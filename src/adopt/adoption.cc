@@ -23,8 +23,6 @@
 #include "common/system_error.h"
 #include "common/unix_socket.h"
 #include "daemon/handover/keeper_protocol.h"
-#include "io/bridge_tracking.h"
-#include "io/fragment_masks.h"
 #include "wire/udp_port.h"
 
 namespace overlay::adopt {
@@ -119,13 +117,6 @@ class Adoption {
     std::vector<std::string> problems = list_uplink_problems(view_, links_, uplinks);
     if (!is_adopted) {
       check_tunnel_ports();
-      if (const auto table_name = io::find_tracking_table_without_zone()) {
-        problems.push_back(fmt::format(
-            "table bridge {} tracks connections without zones, so Linux can give one tenant "
-            "another's fragments; give each bridge a zone with `ct zone set`",
-            *table_name));
-      }
-      std::ranges::move(io::list_masked_chain_problems(), std::back_inserter(problems));
       std::ranges::move(list_take_over_problems(make_context(daemon), networks_),
                         std::back_inserter(problems));
     }

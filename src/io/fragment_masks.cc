@@ -1,6 +1,5 @@
 #include "io/fragment_masks.h"
 
-#include <fmt/format.h>
 #include <net/ethernet.h>
 #include <net/if.h>
 #include <netinet/in.h>
@@ -165,44 +164,6 @@ void add_fragment_mask_table(Batch& batch, const FragmentMaskSeed& seed) {
     put_bridge_match(message);
     put_verdict(message, NFT_GOTO, "remove-mask");
   });
-}
-
-std::vector<std::string> list_masked_chain_problems() {
-  std::vector<std::string> problems;
-  const auto read_chain = [&](nlmsghdr* header) {
-    const auto find_attribute = [&](int type) {
-      return ::nlmsg_find_attr(header, sizeof(nfgenmsg), type);
-    };
-    const uint8_t family = static_cast<const nfgenmsg*>(::nlmsg_data(header))->nfgen_family;
-    const nlattr* hook = find_attribute(NFTA_CHAIN_HOOK);
-    const std::string_view table_name = ::nla_get_string(find_attribute(NFTA_CHAIN_TABLE));
-    if (hook == nullptr || table_name.starts_with(kAdoptedTableName) ||
-        (family != NFPROTO_INET && family != NFPROTO_IPV4 && family != NFPROTO_IPV6)) {
-      return;
-    }
-    const auto get_hook_number = [&](int type) {
-      return static_cast<int32_t>(ntohl(::nla_get_u32(
-          ::nla_find(static_cast<nlattr*>(::nla_data(hook)), ::nla_len(hook), type))));
-    };
-    const int priority = get_hook_number(NFTA_HOOK_PRIORITY);
-    if (get_hook_number(NFTA_HOOK_HOOKNUM) == NF_INET_PRE_ROUTING && priority >= kAddMaskPriority &&
-        priority <= kRemoveMaskPriority + 1) {
-      problems.push_back(fmt::format(
-          "chain {} of table {} has the prerouting priority {}, where it would see masked "
-          "addresses in fragments; give it one below {} or above {}",
-          ::nla_get_string(find_attribute(NFTA_CHAIN_NAME)), table_name, priority, kAddMaskPriority,
-          kRemoveMaskPriority + 1));
-    }
-  };
-  constexpr std::string_view kOperation = "list the nftables chains";
-  const NetlinkSocket socket = open_rule_socket();
-  const Message request = make_command(NFT_MSG_GETCHAIN, NLM_F_DUMP, NFPROTO_UNSPEC);
-  check_netlink_result(::nl_send_auto(socket.get(), request.get()), kOperation);
-  // A concurrent transaction only marks the dump.
-  if (const int result = receive_messages(socket.get(), read_chain); result != -NLE_DUMP_INTR) {
-    check_netlink_result(result, kOperation);
-  }
-  return problems;
 }
 
 }  // namespace overlay::io

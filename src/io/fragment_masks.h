@@ -7,8 +7,6 @@
 #pragma once
 
 #include <array>
-#include <string>
-#include <vector>
 
 #include "io/nftables.h"
 
@@ -26,9 +24,5 @@ using FragmentMaskSeed = std::array<uint64_t, 2>;
 
 /// Appends the commands that replace the table.
 void add_fragment_mask_table(nftables::Batch& batch, const FragmentMaskSeed& seed);
-
-/// Describes each of the operator's chains that would run while a fragment has its mask. Throws
-/// std::runtime_error.
-std::vector<std::string> list_masked_chain_problems();
 
 }  // namespace overlay::io
