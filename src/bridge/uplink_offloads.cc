@@ -12,8 +12,6 @@
 namespace overlay::bridge {
 namespace {
 
-constexpr std::string_view kFeatureName = "rx-gro-list";
-
 /// An ethtool request, whose arrays follow its header.
 template <typename Header>
 class EthtoolRequest {
@@ -37,18 +35,34 @@ struct FeaturePosition {
 };
 
 /// The position is the same for all devices.
-FeaturePosition find_feature(const Link& link) {
+FeaturePosition find_feature(const Link& link, std::string_view feature_name) {
   EthtoolRequest<ethtool_gstrings> names;
   names->cmd = ETHTOOL_GSTRINGS;
   names->string_set = ETH_SS_FEATURES;
   names.run_request(link);
   for (uint32_t index = 0; index < names->len; ++index) {
     if (reinterpret_cast<const char*>(&names->data[size_t{index} * ETH_GSTRING_LEN]) ==
-        kFeatureName) {
+        feature_name) {
       return {(names->len + 31) / 32, index / 32, 1U << index % 32};
     }
   }
-  throw std::runtime_error(fmt::format("the kernel has no feature {}", kFeatureName));
+  throw std::runtime_error(fmt::format("the kernel has no feature {}", feature_name));
+}
+
+void turn_off_feature(const Link& link, std::string_view name, const FeaturePosition& feature) {
+  EthtoolRequest<ethtool_gfeatures> state;
+  state->cmd = ETHTOOL_GFEATURES;
+  state->size = feature.block_count;
+  state.run_request(link);
+  if ((state->features[feature.block_index].active & feature.mask) == 0) {
+    return;
+  }
+  EthtoolRequest<ethtool_sfeatures> change;
+  change->cmd = ETHTOOL_SFEATURES;
+  change->size = feature.block_count;
+  change->features[feature.block_index].valid = feature.mask;
+  change.run_request(link);
+  spdlog::info("turned {} off on {}", name, link.name);
 }
 
 }  // namespace
@@ -66,22 +80,17 @@ std::vector<const Link*> list_receiving_devices(std::span<const Link> links, con
 }
 
 void turn_off_gro_lists(std::span<const Link> links, const Link& uplink) {
-  static const FeaturePosition feature = find_feature(uplink);
+  constexpr std::string_view kName = "rx-gro-list";
+  static const FeaturePosition feature = find_feature(uplink, kName);
   for (const Link* link : list_receiving_devices(links, uplink)) {
-    EthtoolRequest<ethtool_gfeatures> state;
-    state->cmd = ETHTOOL_GFEATURES;
-    state->size = feature.block_count;
-    state.run_request(*link);
-    if ((state->features[feature.block_index].active & feature.mask) == 0) {
-      continue;
-    }
-    EthtoolRequest<ethtool_sfeatures> change;
-    change->cmd = ETHTOOL_SFEATURES;
-    change->size = feature.block_count;
-    change->features[feature.block_index].valid = feature.mask;
-    change.run_request(*link);
-    spdlog::info("turned {} off on {}", kFeatureName, link->name);
+    turn_off_feature(*link, kName, feature);
   }
+}
+
+void turn_off_gro(const Link& device) {
+  constexpr std::string_view kName = "rx-gro";
+  static const FeaturePosition feature = find_feature(device, kName);
+  turn_off_feature(device, kName, feature);
 }
 
 }  // namespace overlay::bridge

@@ -16,4 +16,8 @@ std::vector<const Link*> list_receiving_devices(std::span<const Link> links, con
 /// that feature off on the receiving devices of `uplink`.
 void turn_off_gro_lists(std::span<const Link> links, const Link& uplink);
 
+/// For a device whose tunnel packets cannot cross the segmenter, without which overlayd cannot
+/// split those that GRO has merged.
+void turn_off_gro(const Link& device);
+
 }  // namespace overlay::bridge

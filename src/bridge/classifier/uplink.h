@@ -20,6 +20,12 @@ inline bool has_segmenter_mark(const __sk_buff* skb) {
 /// the segmenter, to keep the order.
 inline uint32_t select_segmenter_mark(__sk_buff* skb, State& state, const TunnelPacket& packet,
                                       uint32_t packet_count) {
+  // The segmenter would remove the record of the decryption, which the IPsec policy then requires.
+  if (bpf_xfrm_state association;
+      call_helper<BPF_FUNC_skb_get_xfrm_state>(skb, uint32_t{0}, &association,
+                                               uint32_t{sizeof association}, uint64_t{0}) == 0) {
+    return 0;
+  }
   const bool is_merged = is_merged_inside_tunnel(skb, packet.get_frame_offset());
   const uint32_t mark = kSegmenterMark | (is_merged ? kMergedFlag : 0);
   if (!is_lane_port(packet.get_source_port())) {

@@ -8,6 +8,7 @@
 
 #include "bridge/fast_path/tunnel_detours.h"
 #include "bridge/fragment_risks.h"
+#include "bridge/uplink_offloads.h"
 #include "bridge/vxlan_network.h"
 
 namespace overlay::bridge {
@@ -151,7 +152,9 @@ void FastPath::apply_changes(const LinkIndex& links) {
   }
   update_tunnel_detours(steering_, netlink_, links, changed_devices, filters_.get_filters(),
                         *modes_);
-  if (have_filters_changed || have_devices_changed || needs_peers_) {
+  const SteeringOwner owner = steering_.get_owner();
+  const bool has_owner_changed = std::exchange(owner_, owner) != owner;
+  if (have_filters_changed || have_devices_changed || has_owner_changed || needs_peers_) {
     select_receive_modes();
   }
   if (needs_peers_) {
@@ -245,6 +248,13 @@ void FastPath::select_receive_modes() {
   geneve_receive_ = select_mode(true);
   store_mode(modes_->vxlan_receive_mode, vxlan_receive_.mode);
   store_mode(modes_->geneve_receive_mode, geneve_receive_.mode);
+  // Linux gives the packets that it has decrypted in tunnel mode to the uplink's GRO.
+  if (steering_.get_owner() == kOwnerDaemon &&
+      std::ranges::any_of(peers_, [&](wire::Ipv4Address peer) {
+        return filters_.get_filters().ipsec.protects_vxlan(settings_.host.address, peer);
+      })) {
+    std::ranges::for_each(uplinks_, turn_off_gro);
+  }
 }
 
 void FastPath::select_port_modes(const LinkIndex& links,

@@ -135,6 +135,7 @@ class FastPath {
   std::map<uint32_t, Selection<FastPathMode>> port_selections_;
   /// Not empty while everything is on the slow path.
   std::string host_obstacle_;
+  SteeringOwner owner_ = kOwnerKernel;
   bool needs_all_devices_ = true;
   bool needs_host_devices_ = true;
   bool needs_poll_ = true;
