@@ -14,6 +14,7 @@
 #include "adopt/join.h"
 #include "adopt/libvirt_hook.h"
 #include "adopt/preconditions.h"
+#include "adopt/reused_ports.h"
 #include "adopt/vxlan_port.h"
 #include "common/address.h"
 #include "common/file.h"
@@ -309,10 +310,12 @@ void run_agent(const Arguments& given_arguments) {
   const Arguments arguments =
       given_arguments.host_name.empty() ? add_daemon_config(given_arguments) : given_arguments;
   constexpr double kDefaultIntervalSeconds = 5;
+  const DaemonPaths& paths = arguments.adoption.paths;
+  PortWatchOptions port_options = arguments.ports;
+  port_options.runtime_directory = paths.runtime_directory;
   Agent agent(arguments.host_name, make_controller_config(arguments.client),
               {.is_forced = arguments.adoption.is_forced, .waits_for_lock = false},
-              schema::AGENT_MODE_CONTINUOUS, arguments.ports);
-  const DaemonPaths& paths = arguments.adoption.paths;
+              schema::AGENT_MODE_CONTINUOUS, port_options);
   agent.accept_commands({"--host", arguments.host_name, "--controller",
                          fmt::to_string(fmt::join(arguments.client.endpoints, ",")),
                          "--credentials", arguments.client.credentials_directory,
@@ -372,7 +375,10 @@ void run_wait_for_ports(const Arguments& arguments) {
   const std::chrono::duration<double> timeout(arguments.client.timeout_seconds);
   if (arguments.hook_operation == "started") {
     wait_for_armed_moves(domain_xml, arguments.ports, timeout);
-  } else {
+    return;
+  }
+  block_reused_ports(arguments.adoption.paths.runtime_directory);
+  if (arguments.hook_operation == "start") {
     wait_for_domain_ports(domain_xml, arguments.adoption.paths,
                           load_agent_record(arguments.ports.agent_directory).has_value(), timeout);
   }

@@ -119,7 +119,7 @@ class CommandLine {
     add_port_options(command);
     command
         .add_option("--operation", arguments_.hook_operation, "As libvirt passes it to its hook")
-        ->check(CLI::IsMember({"start", "started"}))
+        ->check(CLI::IsMember({"start", "started", "stopped"}))
         ->capture_default_str();
   }
 

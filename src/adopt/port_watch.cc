@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "adopt/reused_ports.h"
 #include "inventory/inventory.h"
 
 namespace overlay::adopt {
@@ -56,7 +57,12 @@ void PortWatch::on_tables(const schema::TableUpdate& update) {
 std::optional<schema::PortReport> PortWatch::update_report(const daemon::TableSet& tables) {
   is_scan_due_ |= proxmox_.consume_changes();
   is_scan_due_ |= incus_.consume_changes();
-  is_scan_due_ |= domain_monitor_.consume_changes() || reporter_.poll_changes();
+  const bool has_domain_change = domain_monitor_.consume_changes();
+  is_scan_due_ |= has_domain_change || reporter_.poll_changes();
+  if (has_domain_change) {
+    // For a domain that loses an interface, and for a host without the libvirt hook.
+    block_reused_ports(options_.runtime_directory);
+  }
   if (!is_enabled()) {
     if (tables.is_loaded()) {
       save_record(std::nullopt);

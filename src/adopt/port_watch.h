@@ -13,6 +13,8 @@ namespace overlay::adopt {
 struct PortWatchOptions {
   HypervisorDirectories hypervisors;
   std::filesystem::path agent_directory = kDefaultAgentDirectory;
+  /// That of overlayd.
+  std::filesystem::path runtime_directory;
 };
 
 class PortWatch {

@@ -9,8 +9,9 @@ import pytest
 
 from harness import Layout, TapGuest, wait_until
 from harness.guest import IFF_TAP_NO_PI, TUNSETIFF, Guest
-from scripted_cloud import (create_reporting_hosts, find_vm, remove_domain, start_agent,
-                            wait_for_vm, write_domain)
+from harness.namespace import BIN_DIRECTORY
+from scripted_cloud import (create_reporting_hosts, find_vm, format_domain, get_port_options,
+                            remove_domain, start_agent, wait_for_vm, write_domain)
 
 
 def kill_process(host, name):
@@ -145,19 +146,40 @@ def test_persistent_tap_device_does_not_keep_its_tags(fleet, recorder, outage,
     assert privileged not in recorder.list_peers(successor)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="only overlayd notices that another hypervisor has opened the device")
-def test_reused_tap_device_gets_no_frame_while_overlayd_is_down(fleet, recorder):
-    deleted, *_ = create_tagged_guests(fleet, recorder, first_type=PersistentTapGuest)
+def run_hook_operation(host, guest, operation):
+    host.run_command(
+        BIN_DIRECTORY / "overlay-adopt", "wait-for-ports", f"--operation={operation}",
+        f"--runtime-directory={host.runtime_directory}", *get_port_options(host),
+        input_text=format_domain(guest))
+
+
+@pytest.mark.parametrize("outages, hook_operation", [
+    (["overlayd"], None),
+    (["overlayd", "agent"], "start"),
+    (["overlayd", "agent"], "stopped"),
+    (["agent"], "start"),
+])
+def test_reused_tap_device_gets_no_frame_while_overlayd_is_down(fleet, recorder, outages,
+                                                                hook_operation):
+    deleted, privileged, ordinary = create_tagged_guests(fleet, recorder,
+                                                         first_type=PersistentTapGuest)
     host = deleted.host
     neighbor = TapGuest(host)
     write_domain(host, neighbor, tags="7")
     recorder.wait_for_connectivity([deleted, recorder.add_guest(neighbor)])
-    kill_process(host, "overlayd")
+    start_functions = [kill_process(host, name) for name in outages]
     recorder.delete_guest(deleted)
     remove_domain(host, deleted)
+    if hook_operation:
+        run_hook_operation(host, deleted, hook_operation)
+    else:
+        wait_until(lambda: "is blocked until overlayd" in host.get_log_path("agent").read_text(),
+                   "the agent has blocked the port")
     successor = PersistentTapGuest(host, deleted)
     write_domain(host, successor)
     recorder.add_guest(successor)
     recorder.wait_for_rounds(100)
-    assert neighbor not in recorder.list_peers(successor)
+    for start_process in start_functions:
+        start_process()
+    recorder.wait_for_connectivity([successor, ordinary])
+    assert not {neighbor, privileged} & set(recorder.list_peers(successor))
