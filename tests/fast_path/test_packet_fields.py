@@ -17,7 +17,8 @@ UPLINK_FIELDS = ("protocol", "vlan_tag", "priority", "mark")
 CLASS_RULES = """add table bridge t
 add chain bridge t c { type filter hook prerouting priority 0; }
 add rule bridge t c iifname PORT meta priority set 1:7 meta mark set 7
-add rule bridge t c iifname PORT udp dport 53 meta priority set 1:8 meta mark set 0"""
+add rule bridge t c iifname PORT udp dport 53 meta priority set 1:8 meta mark set 0
+add rule bridge t c iifname PORT vlan id 5 meta priority set 1:9"""
 
 
 class Observer:

@@ -6,6 +6,7 @@
 
 #include "bridge/fast_path/eligibility_maps.h"
 #include "bridge/fast_path/frame_classes.h"
+#include "bridge/fast_path/inner_frame.h"
 #include "bridge/fast_path/lane_hash.h"
 #include "bridge/steering_maps.h"
 
@@ -101,11 +102,9 @@ FrameClass select_class(const __sk_buff* skb, const uint8_t* ip) {
   load_bytes(skb, kEthernetHeaderSize + kOuterHeaderSize, header, sizeof header);
   const bool is_geneve = load_big_endian<uint16_t>(ip + kIpv4HeaderSize + 2) == kGeneveUdpPort;
   const uint32_t header_size = sizeof header + (is_geneve ? (header[0] & 0x3f) * 4 : 0);
-  InnerFrame frame = {};
-  const bool is_parsed =
-      parse_inner_frame(skb, kEthernetHeaderSize + kOuterHeaderSize + header_size, frame);
   const FrameClass* recorded = find_value(
-      class_map, hash_frame_flow(frame, is_parsed, load_big_endian<uint32_t>(header + 4) >> 8));
+      class_map, hash_frame_flow(skb, kEthernetHeaderSize + kOuterHeaderSize + header_size,
+                                 load_big_endian<uint32_t>(header + 4) >> 8, /*tag_count=*/0));
   return recorded == nullptr
              ? current
              : FrameClass{current.priority != 0 ? current.priority : recorded->priority,

@@ -9,6 +9,7 @@
 #include "io/copy.h"
 #include "io/socket_option.h"
 #include "io/udp/socket.h"
+#include "wire/flow_hash.h"
 #include "wire/headers.h"
 #include "wire/outer_settings.h"
 #include "wire/udp_port.h"
@@ -23,6 +24,28 @@ constexpr size_t kMaxDatagramSize = 65535 - wire::kOuterHeaderSize;
 
 size_t get_payload_size(const OutboundPacket& packet) {
   return packet.header_size + packet.body.size();
+}
+
+/// Of a tenant's packet. It covers the VLAN tags, the DSCP and wire::FlowInfo::hash.
+uint64_t hash_flow(const OutboundPacket& packet) {
+  // The MAC addresses are in the packet's header.
+  constexpr size_t kAddressesSize = 12;
+  std::array<uint8_t, 128> frame = {};
+  std::copy_n(packet.body.begin(), std::min(packet.body.size(), frame.size() - kAddressesSize),
+              &frame[kAddressesSize]);
+  const wire::FlowInfo flow = wire::classify_flow(frame);
+  uint64_t hash = uint64_t{flow.hash} << 8 | flow.dscp;
+  for (const uint8_t byte :
+       std::span(frame).first(wire::parse_link_header(frame).size).subspan(kAddressesSize)) {
+    hash = wire::mix_bits(hash) + byte;
+  }
+  return hash;
+}
+
+bool have_one_flow(const OutboundPacket& first, const OutboundPacket& second) {
+  return std::ranges::equal(std::span(first.header).first(first.header_size),
+                            std::span(second.header).first(second.header_size)) &&
+         hash_flow(first) == hash_flow(second);
 }
 
 template <typename Value>
@@ -150,7 +173,9 @@ size_t Sender::count_segments(Packets packets) const {
     const OutboundPacket& next = *packets[count];
     if (next.destination != first.destination || next.format != first.format ||
         next.traffic_class != first.traffic_class || get_payload_size(next) > segment_size ||
-        (next.is_control && get_payload_size(next) != segment_size)) {
+        (next.is_control && get_payload_size(next) != segment_size) ||
+        (separates_flows_ && !(first.is_control && next.is_control) &&
+         !have_one_flow(first, next))) {
       break;
     }
     ++count;

@@ -24,12 +24,16 @@ class Sender {
   /// A receiver's GRO keeps no order between the packets with and without a UDP checksum, and a
   /// classifier sends none. So `omits_checksums` where one may send the same flows. Linux cannot
   /// segment such packets.
+  ///
+  /// On an adopted host, a run gets the priority and the mark of its first frame. So
+  /// `separates_flows` there.
   Sender(wire::Ipv4Address address, const LaneSockets& sockets, bool segmentation_offload,
-         bool omits_checksums)
+         bool omits_checksums, bool separates_flows)
       : address_(address),
         sockets_(sockets),
         segmentation_offload_(segmentation_offload && !omits_checksums),
-        omits_checksums_(omits_checksums) {}
+        omits_checksums_(omits_checksums),
+        separates_flows_(separates_flows) {}
 
   /// Returns the number of packets that were dropped.
   size_t send(std::span<const datapath::OutboundPacket> packets);
@@ -59,6 +63,7 @@ class Sender {
   const LaneSockets& sockets_;
   bool segmentation_offload_;
   bool omits_checksums_;
+  bool separates_flows_;
   /// The lanes whose socket does not set DF.
   std::bitset<wire::kLaneCount> fragmentable_lanes_;
   std::bitset<wire::kLaneCount> unchecked_lanes_;

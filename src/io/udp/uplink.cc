@@ -114,7 +114,8 @@ UdpUplink::UdpUplink(const UplinkConfig& config, uint32_t worker_index, ExportRe
     : identity_(make_identity(config)),
       sender_(config.address, lane_sockets_,
               std::get<UdpUplinkConfig>(config.device).segmentation_offload,
-              std::get<UdpUplinkConfig>(config.device).may_have_fast_path()),
+              std::get<UdpUplinkConfig>(config.device).may_have_fast_path(),
+              std::get<UdpUplinkConfig>(config.device).shares_vxlan_port()),
       neighbor_hold_(config.address, sender_),
       ipsec_guard_(config.address, lane_sockets_) {
   const state::UdpUplink& state =
