@@ -1,11 +1,12 @@
-# Rules for tunnel packets miss a frame's mark
+# Rules for tunnel packets did not see a frame's mark
 
-Status: open. Severity 1. Found at 04e7c799 by an independent model tester of the datapath's fixes. Release 0.5.0 has it too.
+Found by an independent model tester of the datapath. A bridge rule marked a frame, and 50 of 50 datagrams then passed `ip rule fwmark 5 blackhole` and `meta mark 5 drop`. None did under kernel VXLAN.
 
-**Trigger:** A bridge rule marks a guest's frames, and a routing rule or an `output` chain tests that mark.
+**Cause:** kernel VXLAN keeps the mark for its route lookup and the `output` hook. The classifier and the workers send without it, and path selection assumed the mark 0.
 
-**Observed:** All 50 marked datagrams pass `ip rule add fwmark 5 blackhole`, and all pass `meta mark 5 drop`. Under kernel VXLAN none does.
+**Fix:** `overlayd` tries each mark that a routing rule, a firewall rule or an IPsec policy tests. The classifier drops the frames with a mark that would stop or protect their packet.
+Dropping every marked frame was rejected, because Proxmox's firewall marks the frames that it accepts. Sending with `SO_MARK` would need the mark of each frame in the relay, the backlog and every repetition.
 
-**Cause:** `describe_tunnel_packet` (src/bridge/fast_path/path_selection.cc) takes the mark for 0, and `Routes::query_route` asks without one. On the slow path, a packet gets its mark only at the uplink's egress.
+**Limits:** one peer's restriction drops the mark's frames for all peers. Each comparison is tried alone. A mark that only selects another Ethernet route is still ignored, and a new rule applies once `overlayd` has read it.
 
-**Test:** `tests/regression/fast_path/frame-mark-skips-output-rule.py`.
+**Tests:** `tests/regression/fast_path/frame-mark-skips-output-rule.py`, and `MarkTest`.

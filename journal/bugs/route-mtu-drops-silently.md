@@ -6,7 +6,4 @@ Found at fb0903a8 by an independent model tester of the fast path. With `mtu 150
 
 **Fix:** `NextHopTable` reads each route's MTU, also with `fast_path = false`, and the workers limit unleased packets by it. The guest then gets its signal.
 
-The first version also dropped the larger frames that can get no reply, such as IPv4 multicast, which an independent model tester of the change found. Their outer packets are now fragmented at the route's MTU,
-as under kernel VXLAN. `route-mtu-drops-unsignalled-frames.py` beside the test shows it.
-
 **Test:** `tests/regression/fast_path/route-mtu-drops-silently.py`.

@@ -1,11 +1,9 @@
-# A route's MTU drops frames that get no ICMP error
+# The route's MTU dropped frames that can get no reply
 
-Status: open. Severity 2. Found at 04e7c799 by an independent model tester of the datapath's fixes. It is a regression of 55d82013: release 0.5.0 passes.
+Found by an independent model tester of the [fix for the route's MTU](route-mtu-drops-silently.md). Full-size frames that are not IP, and IPv4 multicast with DF, were all dropped. Kernel VXLAN delivers them.
 
-**Trigger:** An adopted host's route to an unmanaged peer has `mtu 1500`. A guest sends full-size frames that are not IP, or IPv4 multicast with DF.
+**Cause:** the new limit applied to every frame, but kernel VXLAN fragments the outer packet if it can send no ICMP error.
 
-**Observed:** None arrives, and the guest gets no reply. Kernel VXLAN fragments their outer packets, and delivers all.
-
-**Cause:** `UnleasedMtu::get_limit` (src/protocol/adopted/unleased_mtu.h) applies the route's MTU to every frame.
+**Fix:** such a frame is sent, and the socket lets Linux fragment it at the route's MTU.
 
 **Test:** `tests/regression/fast_path/route-mtu-drops-unsignalled-frames.py`.

@@ -11,6 +11,7 @@
 #include "bridge/classifier/fragment_blocks.h"
 #include "bridge/classifier/guest_port.h"
 #include "bridge/classifier/holds.h"
+#include "bridge/classifier/mark_blocks.h"
 #include "bridge/classifier/tunnel.h"
 #include "bridge/classifier/uplink.h"
 #include "bridge/fast_path/receive_relay.h"
@@ -64,7 +65,9 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       if (const uint64_t entry = overlay_find_rules(device->vni)) {
         overlay_track_frame(skb, device->slot, entry);
       }
-      const int action = overlay_bypass_bridge(skb, device->slot, device->vni);
+      const int action = find_mark_block(skb) == nullptr
+                             ? overlay_bypass_bridge(skb, device->slot, device->vni)
+                             : kContinue;
       return action != kContinue ? action : overlay_guest_ingress(skb, device->slot, device->vni);
     }
     case kRoleRelay: {
@@ -151,6 +154,11 @@ extern "C" [[gnu::noinline]] int overlay_steer_egress(__sk_buff* skb) {
   }
   switch (device->role) {
     case kRoleTunnel:
+      if (MarkBlocks* blocks = find_mark_block(skb);
+          blocks != nullptr && state->owner == kOwnerDaemon) {
+        __sync_fetch_and_add(&blocks->drop_count, 1);
+        return kDrop;
+      }
       return send_to_tunnel(skb, *state, origin);
     case kRoleGuest:
       return send_or_hold_for_guest(skb, *state, *device, origin);

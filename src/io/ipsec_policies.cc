@@ -67,6 +67,9 @@ Policy parse_policy(nlmsghdr* message) {
   xfrm_mark mark{};
   ::nla_memcpy(&mark, ::nlmsg_find_attr(message, sizeof policy.info, XFRMA_MARK), sizeof mark);
   policy.excludes_plain_packets = has_attribute(XFRMA_IF_ID) || (mark.v & mark.m) != 0;
+  if (!has_attribute(XFRMA_IF_ID)) {
+    policy.mark = {mark.m, mark.v & mark.m};
+  }
   return policy;
 }
 
@@ -131,6 +134,18 @@ bool IpsecPolicies::may_restrict(uint8_t direction, const UdpFlow& flow) const {
            !(is_route_based(policy) && policy.excludes_plain_packets) &&
            matches_destination(policy, direction, flow);
   });
+}
+
+std::set<MarkTest> IpsecPolicies::list_restricted_marks(const UdpFlow& flow) const {
+  std::set<MarkTest> tests;
+  for (const Policy& policy : policies_) {
+    if (policy.mark.value != 0 &&
+        (policy.has_template || policy.info.action != XFRM_POLICY_ALLOW) &&
+        matches_destination(policy, XFRM_POLICY_OUT, flow)) {
+      tests.insert(policy.mark);
+    }
+  }
+  return tests;
 }
 
 bool IpsecPolicies::would_expose(const UdpFlow& flow) const {

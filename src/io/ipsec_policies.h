@@ -3,8 +3,10 @@
 
 #include <linux/xfrm.h>
 
+#include <set>
 #include <vector>
 
+#include "io/mark_test.h"
 #include "wire/bytes.h"
 
 namespace overlay::io {
@@ -26,6 +28,8 @@ class IpsecPolicies {
     bool is_conditional = false;
     /// It applies to no packet without a mark, or only to those of an XFRM interface.
     bool excludes_plain_packets = false;
+    /// Zeroed if it has none, or is that of an XFRM interface.
+    MarkTest mark = {};
   };
 
   IpsecPolicies() = default;
@@ -44,6 +48,8 @@ class IpsecPolicies {
   /// True if a policy of the XFRM_POLICY_* `direction`, or its default, may transform or block
   /// `flow`, from any source port.
   bool may_restrict(uint8_t direction, const UdpFlow& flow) const;
+  /// Returns the marks with which an outbound policy may transform or block `flow`.
+  std::set<MarkTest> list_restricted_marks(const UdpFlow& flow) const;
 
  private:
   /// In the order of their precedence.

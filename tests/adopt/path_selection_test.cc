@@ -239,6 +239,26 @@ TEST_F(UnknownSettingTest, EndsTheBypassUnlessItIsZero) {
   }
 }
 
+using MarkTest = PrivateNetworkTest;
+
+TEST_F(MarkTest, ListsOnlyTheMarksThatStopTunnelPackets) {
+  run_shell(kSetupScript);
+  run_shell(std::string(kFunctions) + R"(
+    chain inet output accept 'meta mark 1 drop' 'meta mark 2 tcp dport 25 drop' 'meta mark 3 accept'
+    chain ip forward accept 'meta mark 4 drop' 'meta mark set mark | 8'
+    chain ip postrouting accept 'meta mark & 0x300 != 0 drop'
+    iptables-legacy -A OUTPUT -m mark --mark 0x10/0x30 -j REJECT
+    ip xfrm policy add dst 192.0.2.2 dir out mark 5 tmpl proto esp mode transport
+    ip xfrm policy add dst 192.0.2.3 dir out mark 6 action block)");
+  FilterMonitor monitor;
+  monitor.read_announced_changes();
+  monitor.poll_unannounced_changes();
+  EXPECT_EQ(list_restricted_marks(monitor.get_filters(),
+                                  {kHostAddress, kPeerAddress, wire::kFirstLanePort, 4789},
+                                  netlink_.get_link("eth0")),
+            (std::set<io::MarkTest>{{UINT32_MAX, 1}, {0x30, 0x10}, {0x300, 0}, {UINT32_MAX, 5}}));
+}
+
 using LegacyArpTest = PrivateNetworkTest;
 
 TEST_F(LegacyArpTest, ForwardPolicyEndsTheBypass) {

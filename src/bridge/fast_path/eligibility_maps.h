@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "bridge/steering_maps.h"
+#include "io/mark_test.h"
 
 namespace overlay::bridge {
 
@@ -50,6 +51,13 @@ struct FragmentBlocks {
   uint64_t drop_count;
   /// By slot.
   bool is_blocked[kSlotCount];
+};
+
+/// See classifier/mark_blocks.h.
+struct MarkBlocks {
+  uint64_t drop_count;
+  /// An unused one is zeroed.
+  io::MarkTest tests[16];
 };
 
 inline constexpr wire::MacAddress kDetourMac = 0x024f564c4454;

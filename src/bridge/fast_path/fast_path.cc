@@ -46,6 +46,8 @@ FastPath::FastPath(Steering& steering, Netlink& netlink, const Settings& setting
           map_array(steering.get_egress_program(), "mode_map", sizeof(FastPathModes)))),
       fragment_blocks_(std::static_pointer_cast<FragmentBlocks>(
           map_array(steering.get_egress_program(), "block_map", sizeof(FragmentBlocks)))),
+      mark_blocks_(std::static_pointer_cast<MarkBlocks>(
+          map_array(steering.get_egress_program(), "mark_map", sizeof(MarkBlocks)))),
       count_map_(open_map(steering.get_egress_program(), "path_count_map")),
       next_hops_(steering.get_egress_program(), routes_) {}
 
@@ -168,6 +170,7 @@ void FastPath::apply_changes(const LinkIndex& links) {
        .filters = filters_.get_filters(),
        .queues = queues_,
        .links = links.get_links()});
+  block_marks();
   needs_all_devices_ = needs_host_devices_ = needs_peers_ = needs_ports_ = false;
   invalid_devices_.clear();
   invalid_ports_.clear();
@@ -313,6 +316,41 @@ void FastPath::block_fragments(const LinkIndex& links) {
     fragment_problems_.push_back(
         fmt::format("the bridges of {} networks drop all fragments until then", risks.vnis.size()));
   }
+}
+
+void FastPath::block_marks() {
+  std::array<io::MarkTest, std::extent_v<decltype(MarkBlocks::tests)>> tests{};
+  size_t count = 0;
+  for (const io::MarkTest& test : next_hops_.list_restricted_marks()) {
+    // The last entry also covers the tests that do not fit.
+    tests[std::min(count, tests.size() - 1)] =
+        count < tests.size() ? test : io::MarkTest{tests.back().mask | test.mask, 0};
+    ++count;
+  }
+  for (size_t index = 0; index < tests.size(); ++index) {
+    if (mark_blocks_->tests[index] != tests[index]) {
+      std::atomic_ref(mark_blocks_->tests[index]).store(tests[index]);
+      earlier_mark_drop_count_ = get_mark_drop_count();
+    }
+  }
+}
+
+std::vector<std::string> FastPath::list_problems() const {
+  std::vector<std::string> problems = fragment_problems_;
+  // Many hosts have such rules, but no frame with their marks.
+  if (const io::MarkTest test = mark_blocks_->tests[0];
+      test.mask != 0 && get_mark_drop_count() != earlier_mark_drop_count_) {
+    problems.push_back(fmt::format(
+        "marked frames for other hosts are dropped, because a routing rule, the firewall or IPsec "
+        "discards or protects tunnel packets by a mark such as {:#x}/{:#x}, which overlayd cannot "
+        "pass on",
+        test.value, test.mask));
+  }
+  return problems;
+}
+
+uint64_t FastPath::get_mark_drop_count() const {
+  return std::atomic_ref(mark_blocks_->drop_count).load();
 }
 
 uint64_t FastPath::get_fragment_drop_count() const {

@@ -82,10 +82,11 @@ class FastPath {
   void extend_bypass(std::chrono::steady_clock::time_point end_time);
 
   FastPathStatus get_status() const;
-  /// See FragmentRisks::problems.
-  const std::vector<std::string>& get_fragment_problems() const { return fragment_problems_; }
-  /// Since the classifier was installed.
+  /// The rules of other software that no path can serve, and because of which frames are dropped.
+  std::vector<std::string> list_problems() const;
+  /// These two count since the classifier was installed.
   uint64_t get_fragment_drop_count() const;
+  uint64_t get_mark_drop_count() const;
   /// Since the classifier was installed. Throws std::runtime_error.
   FastPathCounts get_counts() const;
 
@@ -102,6 +103,7 @@ class FastPath {
   void select_receive_modes();
   void select_port_modes(const LinkIndex& links, const std::map<int, SteeringDevice>& devices);
   void block_fragments(const LinkIndex& links);
+  void block_marks();
   void set_port_mode(uint32_t slot_index, FastPathMode mode);
   void select_slow_path(const std::string& reason);
 
@@ -112,6 +114,9 @@ class FastPath {
   std::shared_ptr<FastPathModes> modes_;
   std::shared_ptr<FragmentBlocks> fragment_blocks_;
   std::vector<std::string> fragment_problems_;
+  std::shared_ptr<MarkBlocks> mark_blocks_;
+  /// get_mark_drop_count() when the tests last changed.
+  uint64_t earlier_mark_drop_count_ = 0;
   common::FileDescriptor count_map_;
   FilterMonitor filters_;
   ChangeFilter change_filter_{steering_, filters_, *modes_};

@@ -5,6 +5,7 @@
 #include <system_error>
 
 #include "bridge/stacked_devices.h"
+#include "io/firewall/evaluation.h"
 
 namespace overlay::bridge {
 namespace {
@@ -122,6 +123,7 @@ void FilterMonitor::merge_rulesets() {
   for (const io::firewall::OtherHook& hook : other_hooks_) {
     filters_.firewall.push_back(make_opaque_chain(hook.description, hook.family, hook.hook));
   }
+  filters_.mark_tests = list_mark_tests(filters_.firewall);
 }
 
 }  // namespace overlay::bridge

@@ -11,6 +11,7 @@ namespace overlay::bridge {
 namespace {
 
 constexpr const char* kNoRouteReason = "it has no plain unicast route";
+const Link kNoDevice;
 /// Port updates and rule changes wait on the same thread.
 constexpr auto kMaxReadDuration = std::chrono::milliseconds(10);
 
@@ -40,6 +41,7 @@ void NextHopTable::set_peers(std::span<const wire::Ipv4Address> peers) {
     invalid_peers_.erase(peer);
     obstacles_.erase(peer);
     route_mtus_.erase(peer);
+    restricted_marks_.erase(peer);
     return true;
   });
   for (const wire::Ipv4Address peer : peers) {
@@ -110,6 +112,21 @@ NextHopTable::PeerRoutes NextHopTable::read_routes(const Host& host, wire::Ipv4A
     }
     numbers += kLanePortCount;
   }
+  const io::UdpFlow flow = {host.endpoint.address, peer, wire::kFirstLanePort,
+                            host.endpoint.vxlan_port};
+  const uint8_t traffic_class = wire::get_outer_settings().apply_dscp(0);
+  for (const io::MarkTest& test : routes_.get_mark_tests()) {
+    const std::optional<NextHop> hop =
+        routes_.find_next_hop(flow, traffic_class, test.get_example());
+    const Link* device = hop ? find_link(host.links, static_cast<int>(hop->ifindex)) : nullptr;
+    if (device != nullptr && device->mac != 0) {
+      continue;
+    }
+    if (const std::optional<NextHop> unmarked = routes_.find_next_hop(flow, traffic_class);
+        unmarked && unmarked != hop) {
+      routes.restricted_marks.insert(test);
+    }
+  }
   return routes;
 }
 
@@ -139,6 +156,7 @@ uint8_t NextHopTable::add_hop(const Host& host, const io::UdpFlow& flow, uint8_t
 
 void NextHopTable::publish_routes(const Host& host, wire::Ipv4Address peer,
                                   const PeerRoutes& routes) {
+  update_marks(host, peer, routes);
   obstacles_.erase(peer);
   if (!host.is_enabled) {
     return write_entries(peer, {});
@@ -173,6 +191,28 @@ void NextHopTable::publish_routes(const Host& host, wire::Ipv4Address peer,
     numbers += kLanePortCount;
   }
   write_entries(peer, table);
+}
+
+void NextHopTable::update_marks(const Host& host, wire::Ipv4Address peer,
+                                const PeerRoutes& routes) {
+  std::set<io::MarkTest> tests = routes.restricted_marks;
+  const Link* device = find_link(host.links, static_cast<int>(routes.table.hops[0].ifindex));
+  tests.merge(bridge::list_restricted_marks(
+      host.filters, {host.endpoint.address, peer, wire::kFirstLanePort, host.endpoint.vxlan_port},
+      device != nullptr ? *device : kNoDevice));
+  if (tests.empty()) {
+    restricted_marks_.erase(peer);
+  } else {
+    restricted_marks_[peer] = std::move(tests);
+  }
+}
+
+std::set<io::MarkTest> NextHopTable::list_restricted_marks() const {
+  std::set<io::MarkTest> all_tests;
+  for (const auto& [peer, tests] : restricted_marks_) {
+    all_tests.insert(tests.begin(), tests.end());
+  }
+  return all_tests;
 }
 
 /// The classifier reads `next_hops_` first.

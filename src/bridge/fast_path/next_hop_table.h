@@ -46,6 +46,8 @@ class NextHopTable {
   const std::map<wire::Ipv4Address, std::string>& get_obstacles() const { return obstacles_; }
   /// The lowest MTU of each peer's routes for VXLAN, if one has an MTU of its own.
   const std::map<wire::Ipv4Address, uint32_t>& get_route_mtus() const { return route_mtus_; }
+  /// The marks of classifier/mark_blocks.h, for any peer.
+  std::set<io::MarkTest> list_restricted_marks() const;
 
  private:
   /// What the routes say, whatever the filters do.
@@ -53,6 +55,8 @@ class NextHopTable {
     PortNextHops table{};
     /// Why `table` lacks a next hop.
     std::string obstacle;
+    /// The marks with which the route ends, or leads into a tunnel.
+    std::set<io::MarkTest> restricted_marks;
   };
 
   PeerRoutes read_routes(const Host& host, wire::Ipv4Address peer);
@@ -61,6 +65,7 @@ class NextHopTable {
                   PeerRoutes& routes);
   /// Writes those next hops of `routes` that the classifier may use.
   void publish_routes(const Host& host, wire::Ipv4Address peer, const PeerRoutes& routes);
+  void update_marks(const Host& host, wire::Ipv4Address peer, const PeerRoutes& routes);
   void write_entries(wire::Ipv4Address peer, const PortNextHops& table);
 
   Routes& routes_;
@@ -75,6 +80,7 @@ class NextHopTable {
   uint8_t host_dscp_ = 0;
   std::map<wire::Ipv4Address, std::string> obstacles_;
   std::map<wire::Ipv4Address, uint32_t> route_mtus_;
+  std::map<wire::Ipv4Address, std::set<io::MarkTest>> restricted_marks_;
 };
 
 }  // namespace overlay::bridge

@@ -109,6 +109,18 @@ Evaluation evaluate_inbound(const Ruleset& firewall, const io::UdpFlow& flow, co
   });
 }
 
+Evaluation evaluate_outbound(const Ruleset& firewall, const io::UdpFlow& flow, const Link& device,
+                             uint32_t mark = 0) {
+  PacketDescription packet = describe_tunnel_packet(flow, /*is_inbound=*/false);
+  packet.set_field(Field::kMark, make_bytes(mark));
+  packet.set_input_device({}, 0);
+  packet.set_output_device(device.name, device.ifindex);
+  return evaluate_ruleset(firewall, packet, [&](const Chain& chain) {
+    return is_device_chain(chain, Hook::kEgress, device) ||
+           is_ipv4_chain(chain, Hook::kOutput, Hook::kPostrouting);
+  });
+}
+
 /// Returns why the uplink's packets must go up the IP stack.
 std::optional<std::string> find_receive_observer(const HostFilters& filters,
                                                  const io::UdpFlow& flow, const Link& uplink) {
@@ -287,18 +299,45 @@ std::optional<std::string> find_transmit_obstacle(const HostFilters& filters,
   if (filters.firewall.empty()) {
     return std::nullopt;
   }
-  PacketDescription packet = describe_tunnel_packet(flow, /*is_inbound=*/false);
-  packet.set_input_device({}, 0);
-  packet.set_output_device(device.name, device.ifindex);
-  const Evaluation evaluation = evaluate_ruleset(filters.firewall, packet, [&](const Chain& chain) {
-    return is_device_chain(chain, Hook::kEgress, device) ||
-           is_ipv4_chain(chain, Hook::kOutput, Hook::kPostrouting);
-  });
+  const Evaluation evaluation = evaluate_outbound(filters.firewall, flow, device);
   if (evaluation.treatment > Treatment::kAccepted) {
     return fmt::format("{} does not simply accept UDP port {}", evaluation.chain->description,
                        flow.destination_port);
   }
   return std::nullopt;
+}
+
+std::set<io::MarkTest> list_restricted_marks(const HostFilters& filters, const io::UdpFlow& flow,
+                                             const Link& device) {
+  std::set<io::MarkTest> tests = filters.ipsec.list_restricted_marks(flow);
+  if (filters.mark_tests.empty()) {
+    return tests;
+  }
+  const auto may_drop = [&](uint32_t mark) {
+    return evaluate_outbound(filters.firewall, flow, device, mark).may_drop;
+  };
+  if (may_drop(0)) {
+    return tests;
+  }
+  uint32_t tested_bits = 0;
+  for (const io::MarkTest& test : filters.mark_tests) {
+    if (test.value == 0) {
+      tested_bits |= test.mask;
+    } else if (may_drop(test.value)) {
+      tests.insert(test);
+    }
+  }
+  // A comparison with 0 covers many marks, of which the rules may drop only some.
+  uint32_t dropped_bits = 0;
+  for (uint32_t bit = 1; bit != 0; bit <<= 1) {
+    const bool is_covered = std::ranges::any_of(
+        tests, [&](const io::MarkTest& test) { return test.distinguishes(bit); });
+    dropped_bits |= (tested_bits & bit) != 0 && !is_covered && may_drop(bit) ? bit : 0;
+  }
+  if (dropped_bits != 0) {
+    tests.insert({dropped_bits, 0});
+  }
+  return tests;
 }
 
 Selection<ReceiveMode> select_receive_mode(const HostFilters& filters, const TunnelEndpoint& host,

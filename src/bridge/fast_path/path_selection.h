@@ -23,6 +23,8 @@ struct FilteredDevices {
 
 struct HostFilters {
   io::firewall::Ruleset firewall;
+  /// Those of `firewall`.
+  std::set<io::MarkTest> mark_tests;
   io::IpsecPolicies ipsec;
   FilteredDevices devices;
   /// The devices that is_stacked_device(), with the ifindex of the one below each.
@@ -49,6 +51,11 @@ struct Selection {
 /// packets skip the IP stack and the device's nftables chains, but not its tc filters and qdisc.
 std::optional<std::string> find_transmit_obstacle(const HostFilters& filters,
                                                   const io::UdpFlow& flow, const Link& device);
+
+/// Returns the marks because of which the firewall or IPsec would not let `flow` leave `device` as
+/// it is. See classifier/mark_blocks.h.
+std::set<io::MarkTest> list_restricted_marks(const HostFilters& filters, const io::UdpFlow& flow,
+                                             const Link& device);
 
 Selection<ReceiveMode> select_receive_mode(const HostFilters& filters, const TunnelEndpoint& host,
                                            bool is_geneve, std::span<const Link> uplinks,

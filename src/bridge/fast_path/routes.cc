@@ -36,9 +36,9 @@ bool has_attribute(nlmsghdr* message, int header_size, const auto& predicate) {
 }
 
 bool is_plain_route(nlmsghdr* route) {
-  constexpr std::array kKnownTypes = {RTA_DST,     RTA_SRC,       RTA_OIF,      RTA_GATEWAY,
-                                      RTA_VIA,     RTA_TABLE,     RTA_PREFSRC,  RTA_UID,
-                                      RTA_METRICS, RTA_CACHEINFO, RTA_PRIORITY, RTA_PAD};
+  constexpr std::array kKnownTypes = {
+      RTA_DST, RTA_SRC,     RTA_OIF,       RTA_GATEWAY,  RTA_VIA, RTA_TABLE, RTA_PREFSRC,
+      RTA_UID, RTA_METRICS, RTA_CACHEINFO, RTA_PRIORITY, RTA_PAD, RTA_MARK};
   const nlattr* metrics = find_attribute(route, RTA_METRICS);
   nlattr* metric = nullptr;
   int remaining_size = 0;
@@ -72,6 +72,11 @@ const Routes::RuleSummary& Routes::get_rules() {
         socket_.get(),
         io::make_netlink_request(RTM_GETRULE, NLM_F_DUMP, fib_rule_hdr{.family = AF_INET}),
         [&](nlmsghdr* rule) {
+          if (const nlattr* mask = nlmsg_find_attr(rule, sizeof(fib_rule_hdr), FRA_FWMASK)) {
+            const nlattr* value = nlmsg_find_attr(rule, sizeof(fib_rule_hdr), FRA_FWMARK);
+            rules.mark_tests.insert(
+                {nla_get_u32(mask), value != nullptr ? nla_get_u32(value) & nla_get_u32(mask) : 0});
+          }
           rules.tests_source_port |=
               nlmsg_find_attr(rule, sizeof(fib_rule_hdr), FRA_SPORT_RANGE) != nullptr;
           rules.has_unknown_attribute |= has_attribute(
@@ -86,8 +91,8 @@ const Routes::RuleSummary& Routes::get_rules() {
   return *rules_;
 }
 
-void Routes::query_route(const io::UdpFlow& flow, uint8_t traffic_class, uint32_t flags,
-                         std::function<void(nlmsghdr*)> read_route) {
+void Routes::query_route(const io::UdpFlow& flow, uint8_t traffic_class, uint32_t mark,
+                         uint32_t flags, std::function<void(nlmsghdr*)> read_route) {
   const std::unique_ptr<nl_msg, decltype(&nlmsg_free)> request(
       nlmsg_alloc_simple(RTM_GETROUTE, NLM_F_REQUEST), nlmsg_free);
   rtmsg header = {.rtm_family = AF_INET,
@@ -98,6 +103,7 @@ void Routes::query_route(const io::UdpFlow& flow, uint8_t traffic_class, uint32_
   nlmsg_append(request.get(), &header, sizeof header, NLMSG_ALIGNTO);
   nla_put_u32(request.get(), RTA_SRC, htonl(flow.source));
   nla_put_u32(request.get(), RTA_DST, htonl(flow.destination));
+  nla_put_u32(request.get(), RTA_MARK, mark);
   nla_put_u8(request.get(), RTA_IP_PROTO, IPPROTO_UDP);
   nla_put_u16(request.get(), RTA_SPORT, htons(flow.source_port));
   nla_put_u16(request.get(), RTA_DPORT, htons(flow.destination_port));
@@ -106,10 +112,11 @@ void Routes::query_route(const io::UdpFlow& flow, uint8_t traffic_class, uint32_
   io::receive_messages(socket_.get(), std::move(read_route));
 }
 
-std::optional<NextHop> Routes::find_next_hop(const io::UdpFlow& flow, uint8_t traffic_class) {
+std::optional<NextHop> Routes::find_next_hop(const io::UdpFlow& flow, uint8_t traffic_class,
+                                             uint32_t mark) {
   const bool has_unknown_rule = get_rules().has_unknown_attribute;
   std::optional<NextHop> hop;
-  query_route(flow, traffic_class, 0, [&](nlmsghdr* route) {
+  query_route(flow, traffic_class, mark, 0, [&](nlmsghdr* route) {
     const nlattr* device = find_attribute(route, RTA_OIF);
     if (get_header(route).rtm_type != RTN_UNICAST || device == nullptr) {
       return;
@@ -135,7 +142,7 @@ bool Routes::is_hashed_by_ports(const io::UdpFlow& flow, uint8_t traffic_class) 
     return true;
   }
   bool is_multipath = false;
-  query_route(flow, traffic_class, RTM_F_FIB_MATCH, [&](nlmsghdr* route) {
+  query_route(flow, traffic_class, 0, RTM_F_FIB_MATCH, [&](nlmsghdr* route) {
     is_multipath = find_attribute(route, RTA_MULTIPATH) != nullptr ||
                    find_attribute(route, RTA_NH_ID) != nullptr;
   });

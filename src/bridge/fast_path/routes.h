@@ -26,7 +26,10 @@ class Routes {
   /// Returns what a socket's packets would take, or nothing if there is no unicast route. `mtu` is
   /// that of the route, or 0. `ifindex` is 0 if the route does more than name a next hop, as by
   /// adding a header, or if a routing rule is not understood.
-  std::optional<NextHop> find_next_hop(const io::UdpFlow& flow, uint8_t traffic_class = 0);
+  std::optional<NextHop> find_next_hop(const io::UdpFlow& flow, uint8_t traffic_class = 0,
+                                       uint32_t mark = 0);
+  /// Those of the routing rules.
+  const std::set<io::MarkTest>& get_mark_tests() { return get_rules().mark_tests; }
   /// True if a routing rule tests the source port, or if the route of `flow` has several next hops,
   /// and Linux selects one by the ports.
   bool is_hashed_by_ports(const io::UdpFlow& flow, uint8_t traffic_class = 0);
@@ -41,10 +44,11 @@ class Routes {
   struct RuleSummary {
     bool tests_source_port = false;
     bool has_unknown_attribute = false;
+    std::set<io::MarkTest> mark_tests;
   };
 
   /// `flags` are RTM_F_* values. Does not call `read_route` if the destination is unreachable.
-  void query_route(const io::UdpFlow& flow, uint8_t traffic_class, uint32_t flags,
+  void query_route(const io::UdpFlow& flow, uint8_t traffic_class, uint32_t mark, uint32_t flags,
                    std::function<void(nlmsghdr*)> read_route);
   const RuleSummary& get_rules();
 

@@ -73,8 +73,7 @@ std::vector<int> select_uplinks(const bridge::AdoptionRecord& record,
 /// The packets that miss the classifier reach overlayd, but it cannot split those that GRO has
 /// merged.
 void attach_late_uplinks(bridge::Steering& steering, std::span<const bridge::Link> links,
-                         const bridge::SocketRedirect& redirect,
-                         std::vector<std::string>& problems) {
+                         const bridge::SocketRedirect& redirect) {
   const std::map<int, bridge::SteeringDevice> devices = steering.list_devices();
   for (const int ifindex : redirect.list_unclassified_devices()) {
     const bridge::Link* link = find_link(links, ifindex);
@@ -82,10 +81,7 @@ void attach_late_uplinks(bridge::Steering& steering, std::span<const bridge::Lin
       continue;
     }
     if (link->mac == 0) {
-      problems.push_back(fmt::format(
-          "VXLAN arrives on {}, which is not an Ethernet device, so the packets that GRO merges "
-          "there are lost; route it through an Ethernet device",
-          link->name));
+      bridge::turn_off_gro(*link);
       continue;
     }
     spdlog::info("VXLAN arrives on {}, which is now an uplink", link->name);
@@ -475,8 +471,7 @@ void AdoptedPorts::attach_uplinks(Classifier& classifier) {
     steering.attach_uplink(ifindex);
   }
   if (redirect_) {
-    attach_late_uplinks(steering, classifier.links.get_index().get_links(), redirect_->sockets,
-                        classifier.host_problems);
+    attach_late_uplinks(steering, classifier.links.get_index().get_links(), redirect_->sockets);
   }
 }
 
@@ -607,7 +602,7 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
   }
   update_fast_path(classifier, bound.ifindexes);
   if (classifier.fast_path && classifier.steering.get_owner() == bridge::kOwnerDaemon) {
-    std::ranges::copy(classifier.fast_path->get_fast_path().get_fragment_problems(),
+    std::ranges::copy(classifier.fast_path->get_fast_path().list_problems(),
                       std::back_inserter(problems));
   }
   update_record(classifier);
@@ -875,6 +870,7 @@ void AdoptedPorts::add_counters(CounterMap& counters) const {
   if (classifier_->fast_path) {
     counters["drop_unsafe_fragment"] +=
         classifier_->fast_path->get_fast_path().get_fragment_drop_count();
+    counters["drop_marked"] += classifier_->fast_path->get_fast_path().get_mark_drop_count();
     const bridge::FastPathCounts frames = classifier_->fast_path->get_fast_path().get_counts();
     for (size_t index = 0; index < bridge::kFastPathCounterCount; ++index) {
       counters[bridge::kFastPathCounterNames[index]] += frames.counts[index];

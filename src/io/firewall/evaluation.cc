@@ -3,6 +3,7 @@
 #include <net/if.h>
 
 #include <algorithm>
+#include <span>
 
 namespace overlay::io::firewall {
 namespace {
@@ -50,6 +51,7 @@ class Evaluator {
     }
     if (may_drop_) {
       raise_treatment(may_accept_ ? Treatment::kFiltered : Treatment::kDropped);
+      result_.may_drop = true;
     }
     return result_.treatment < Treatment::kDropped;
   }
@@ -84,7 +86,8 @@ class Evaluator {
 
   void raise_treatment(Treatment treatment) {
     if (treatment > result_.treatment) {
-      result_ = {treatment, base_chain_};
+      result_.treatment = treatment;
+      result_.chain = base_chain_;
     }
   }
 
@@ -151,6 +154,10 @@ class Evaluator {
             raise_treatment(Treatment::kAccepted);
             may_accept_ = true;
             return {.may_continue = may_mismatch};
+          case Statement::kReject:
+            may_drop_ = true;
+            raise_treatment(Treatment::kFiltered);
+            return {};
           case Statement::kDrop:
             may_drop_ = true;
             return {.may_continue = may_mismatch};
@@ -260,6 +267,31 @@ std::vector<const Chain*> select_chains(const Ruleset& ruleset,
   return chains;
 }
 
+uint32_t load_mark(const std::string& bytes) {
+  uint32_t mark = 0;
+  bytes.copy(reinterpret_cast<char*>(&mark), sizeof mark);
+  return mark;
+}
+
+/// `expressions` follow the load of the mark.
+void add_mark_tests(std::span<const Expression> expressions, std::set<MarkTest>& tests) {
+  uint32_t mask = UINT32_MAX;
+  if (const Bitwise* bitwise =
+          expressions.empty() ? nullptr : std::get_if<Bitwise>(expressions.data());
+      bitwise != nullptr && load_mark(bitwise->toggled_bits) == 0) {
+    mask = load_mark(bitwise->mask);
+    expressions = expressions.subspan(1);
+  }
+  const Match* match = expressions.empty() ? nullptr : std::get_if<Match>(expressions.data());
+  if (match == nullptr) {
+    tests.insert({mask, 0});
+    return;
+  }
+  for (const Range& range : match->ranges) {
+    tests.insert({mask, range.first == range.last ? load_mark(range.first) : 0});
+  }
+}
+
 }  // namespace
 
 void PartialValue::set_bytes(size_t offset, const std::string& known_bytes) {
@@ -295,6 +327,21 @@ Evaluation evaluate_ruleset(const Ruleset& ruleset, const PacketDescription& pac
     }
   }
   return evaluator.get_result();
+}
+
+std::set<MarkTest> list_mark_tests(const Ruleset& ruleset) {
+  std::set<MarkTest> tests;
+  for (const Chain& chain : ruleset) {
+    for (const Rule& rule : chain.rules) {
+      for (size_t index = 0; index < rule.size(); ++index) {
+        if (const auto* load = std::get_if<Load>(&rule[index]);
+            load != nullptr && load->field == Field::kMark) {
+          add_mark_tests(std::span(rule).subspan(index + 1), tests);
+        }
+      }
+    }
+  }
+  return tests;
 }
 
 std::set<uint32_t> list_zones(const Ruleset& ruleset, const PacketDescription& packet,

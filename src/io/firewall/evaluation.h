@@ -6,6 +6,7 @@
 #include <set>
 
 #include "io/firewall/ruleset.h"
+#include "io/mark_test.h"
 
 namespace overlay::io::firewall {
 
@@ -43,6 +44,8 @@ struct Evaluation {
   Treatment treatment = Treatment::kUnmatched;
   /// The chain that has decided it. Null with kUnmatched.
   const Chain* chain = nullptr;
+  /// A rule or policy that drops or rejects can match, as far as the rules were run.
+  bool may_drop = false;
 };
 
 /// Runs the chains with a hook for which `is_traversed` is true, in the order of their hooks and
@@ -50,6 +53,10 @@ struct Evaluation {
 Evaluation evaluate_ruleset(const Ruleset& ruleset, const PacketDescription& packet,
                             const std::function<bool(const Chain&)>& is_traversed,
                             bool stops_at_match = false);
+
+/// Returns the comparisons of a packet's mark in all rules. One that is not understood has the
+/// value 0, and so distinguishes every mark with a bit of its mask.
+std::set<MarkTest> list_mark_tests(const Ruleset& ruleset);
 
 inline constexpr uint32_t kUnknownZone = UINT32_MAX;
 

@@ -9,6 +9,7 @@
 #include <linux/netfilter/xt_CT.h>
 #include <linux/netfilter/xt_addrtype.h>
 #include <linux/netfilter/xt_conntrack.h>
+#include <linux/netfilter/xt_mark.h>
 #include <linux/netfilter/xt_multiport.h>
 #include <linux/netfilter/xt_physdev.h>
 #include <linux/netfilter/xt_tcpudp.h>
@@ -113,6 +114,12 @@ void append_addrtype(Rule& rule, const xt_addrtype_info_v1& types) {
                        (types.flags & XT_ADDRTYPE_INVERT_DEST) != 0);
 }
 
+void append_mark(Rule& rule, const xt_mark_mtinfo1& mark) {
+  rule.emplace_back(Load{Field::kMark, 0, sizeof mark.mark});
+  rule.emplace_back(Bitwise{make_bytes(mark.mask), make_bytes(uint32_t{0})});
+  rule.emplace_back(Match{{{make_bytes(mark.mark), make_bytes(mark.mark)}}, mark.invert != 0});
+}
+
 /// A packet that no bridge has forwarded fails each condition that is not inverted.
 void append_physdev(Rule& rule, const xt_physdev_info& physdev) {
   if ((physdev.bitmask & ~physdev.invert) != 0) {
@@ -134,6 +141,8 @@ void append_extension_match(Rule& rule, std::string_view name, uint8_t revision,
     append_conntrack(rule, read_structure<xt_conntrack_mtinfo2>(data));
   } else if (name == "addrtype" && revision == 1) {
     append_addrtype(rule, read_structure<xt_addrtype_info_v1>(data));
+  } else if (name == "mark" && revision == 1) {
+    append_mark(rule, read_structure<xt_mark_mtinfo1>(data));
   } else if (name == "physdev") {
     append_physdev(rule, read_structure<xt_physdev_info>(data));
   } else if (name == "quota" || name == "nfacct" || name == "recent") {
@@ -148,7 +157,7 @@ Statement convert_extension_target(std::string_view name, std::string_view data)
                                              (XT_CT_NOTRACK | XT_CT_NOTRACK_ALIAS)) != 0)) {
     return Statement::kDisableTracking;
   }
-  return Statement::kEffect;
+  return name == "REJECT" ? Statement::kReject : Statement::kEffect;
 }
 
 }  // namespace overlay::io::firewall

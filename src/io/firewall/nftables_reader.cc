@@ -461,7 +461,7 @@ class Reader {
       ruleset_[chain->second].uses_tracking |= name == "ct" || name == "connlimit";
       if (const auto last = kLastAttributes.find(name);
           last == kLastAttributes.end() || data.has_child_above(last->second)) {
-        rule.emplace_back(Statement::kEffect);
+        rule.emplace_back(name == "reject" ? Statement::kReject : Statement::kEffect);
       } else if (name != "lookup") {
         append_expression(rule, table, name, data);
       } else if (!append_lookup(rule, table, data, rules)) {

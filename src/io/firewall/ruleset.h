@@ -100,6 +100,8 @@ enum class Statement : uint8_t {
   kEffect,
   kAccept,
   kDrop,
+  /// Drops the packet, and answers it.
+  kReject,
   kReturn,
 };
 
