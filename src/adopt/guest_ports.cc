@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "adopt/chosen_address.h"
 #include "adopt/preconditions.h"
+#include "bridge/chosen_address.h"
 
 namespace overlay::adopt {
 namespace {
@@ -23,8 +23,8 @@ bool has_guest(std::span<const Link> links, const Link& port) {
 
 /// Returns true if `port` has had another guest, whose address is then no longer confirmed.
 bool forget_former_guest(Netlink& netlink, std::span<const Link> links, const Link& port) {
-  const ChosenAddress chosen = read_chosen_address(port);
-  if (chosen.guest_stamp == 0 || chosen.guest_stamp == get_guest_stamp(links, port)) {
+  const bridge::ChosenAddress chosen = read_chosen_address(port);
+  if (chosen.guest_stamp == 0 || chosen.guest_stamp == bridge::get_guest_stamp(links, port)) {
     return false;
   }
   try {

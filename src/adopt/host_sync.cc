@@ -44,7 +44,8 @@ SyncResult inspect_moves(const HostView& view, std::span<const VxlanNetwork> net
     if (network == networks.end()) {
       // Its guests may send through a device whose entries are unknown.
       result.acknowledges_moves &=
-          network_view.awaiting_macs.empty() || network_view.local_vms.empty();
+          network_view.awaiting_macs.empty() ||
+          std::ranges::all_of(network_view.local_vms, &LocalVm::is_stopped);
       continue;
     }
     for (const uint64_t mac : network_view.arriving_macs) {

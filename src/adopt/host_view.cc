@@ -124,7 +124,8 @@ HostView build_host_view(const schema::InventorySpec& inventory, const std::stri
                                  inventory::get_port_type(vm, address) == schema::PORT_TYPE_ADOPTED,
                                  inventory::get_interface(vm, address),
                                  {vm.extra_macs().begin(), vm.extra_macs().end()},
-                                 vm.is_gateway()});
+                                 vm.is_gateway(),
+                                 vm.port_state() == schema::PORT_STATE_ABSENT});
     if (vm.next_host_address() != 0) {
       network.departing_macs.insert(vm.mac());
       network.remote_address_by_mac[vm.mac()] = vm.next_host_address();

@@ -23,6 +23,8 @@ struct LocalVm {
   std::string interface;
   std::set<uint64_t> extra_macs;
   bool is_gateway = false;
+  /// The host has reported that the VM has no port.
+  bool is_stopped = false;
 };
 
 struct NetworkView {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "adopt/chosen_address.h"
 #include "adopt/veth_peer.h"
+#include "bridge/chosen_address.h"
 #include "bridge/port_marks.h"
 #include "common/address.h"
 #include "inventory/validation.h"
@@ -33,7 +33,7 @@ std::vector<bridge::PortEvidence> collect_evidence(const VxlanNetwork& network,
       bridge::collect_evidence(network.guest_ports, network.fdb_entries);
   for (bridge::PortEvidence& port : ports) {
     const Link& link = *port.link;
-    const ChosenAddress chosen = read_chosen_address(link);
+    const bridge::ChosenAddress chosen = read_chosen_address(link);
     // A static entry can be one that was written for the port's previous guest.
     if (chosen.mac != 0 && std::ranges::none_of(network.fdb_entries, [&](const FdbEntry& entry) {
           return entry.ifindex == link.ifindex && entry.mac == chosen.mac &&
@@ -49,7 +49,7 @@ std::vector<bridge::PortEvidence> collect_evidence(const VxlanNetwork& network,
     std::erase_if(port.source_macs, [&](uint64_t mac) {
       return std::ranges::count(evidence.links, mac, &Link::mac) != 0;
     });
-    if (chosen.guest_stamp == get_guest_stamp(evidence.links, link)) {
+    if (chosen.guest_stamp == bridge::get_guest_stamp(evidence.links, link)) {
       port.current_mac = chosen.mac;
     } else if (const auto confirmed = evidence.confirmed_macs.find(link.ifindex);
                confirmed != evidence.confirmed_macs.end()) {
@@ -88,6 +88,24 @@ void select_new_mac(const VxlanNetwork& network, const std::set<uint64_t>& macs,
   } else if (!macs.empty()) {
     port.mac = *macs.begin();
   }
+}
+
+/// See DiscoveredPort::new_peer_mac.
+uint64_t find_new_peer_mac(const VxlanNetwork& network, const HostEvidence& evidence,
+                           const DiscoveredPort& port) {
+  const int ifindex = port.link->ifindex;
+  if (port.link->kind != "veth" || port.is_assigned || !port.is_confirmed) {
+    return 0;
+  }
+  std::set<uint64_t> macs =
+      bridge::collect_evidence({port.link, 1}, network.fdb_entries)[0].source_macs;
+  if (const auto dropped = evidence.dropped_macs.find(ifindex);
+      dropped != evidence.dropped_macs.end()) {
+    macs.insert(dropped->second);
+  }
+  macs.erase(port.mac);
+  const uint64_t peer_mac = macs.empty() ? 0 : find_veth_peer_mac(ifindex);
+  return macs.contains(peer_mac) ? peer_mac : 0;
 }
 
 /// Returns 0 unless the mark of `port` has an address that its hypervisor has named.
@@ -153,6 +171,7 @@ std::vector<DiscoveredPort> discover_ports(const VxlanNetwork& network,
       select_mac(network, known_vms, source_macs, evidence.accepts_any_port_address, port);
     }
     port.is_confirmed = source_macs.contains(port.mac);
+    port.new_peer_mac = find_new_peer_mac(network, evidence, port);
     port.is_best_match = port.mac == known_macs[link->ifindex];
   }
   return ports;

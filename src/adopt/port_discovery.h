@@ -24,6 +24,8 @@ struct DiscoveredPort {
   bool is_best_match = false;
   /// The hypervisor has the guest of this port on another host, and is not migrating it.
   bool is_leftover = false;
+  /// If not 0, the guest has given its end of the veth pair this other address, and sent from it.
+  uint64_t new_peer_mac = 0;
   uint32_t guest_mtu = 0;
   /// Null unless a hypervisor describes the port's guest.
   const DomainInterface* domain = nullptr;

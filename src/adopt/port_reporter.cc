@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "adopt/agent_record.h"
-#include "adopt/chosen_address.h"
 #include "adopt/vxlan_port.h"
+#include "bridge/chosen_address.h"
 #include "bridge/port_marks.h"
 #include "bridge/residency.h"
 #include "common/address.h"
@@ -104,6 +104,9 @@ schema::ReportedPort make_port(uint32_t vni, const DiscoveredPort& discovered) {
     if (const std::optional<DomainTags>& tags = domain->tags) {
       port.mutable_tags()->Assign(tags->values.begin(), tags->values.end());
       port.mutable_tag_names()->Assign(tags->names.begin(), tags->names.end());
+    } else {
+      // No tag has this name, so only a network that ignores the metadata accepts the port.
+      port.add_tag_names("(invalid)");
     }
   }
   return port;
@@ -171,7 +174,8 @@ void PortReporter::read_classifier(Scan& scan) {
   // overlayd may not have noticed yet that a persistent TAP device has its next guest.
   const auto has_other_guest = [&](int ifindex) {
     const Link* port = bridge::find_link(evidence.links, ifindex);
-    if (port == nullptr || read_chosen_address(*port).mac == 0) {
+    if (port == nullptr || read_chosen_address(*port).mac == 0 ||
+        bridge::list_guest_taps(evidence.links, *port).empty()) {
       return false;
     }
     const auto device = steering_->find_device(ifindex);
@@ -250,7 +254,7 @@ bool PortReporter::add_port(Scan& scan, uint32_t vni, const DiscoveredPort& foun
       awaited_vms_[make_run_key(scan.evidence.domains, domain->domain_name, scan.evidence.links)]
           .push_back(key);
     }
-    if (!domain->tags) {
+    if (!domain->tags && scan.accepts_domain_tags(vni)) {
       problems_.push_back(fmt::format(
           "port {}: the tags in the metadata of domain '{}' are not 32-bit integers or names",
           link.name, domain->domain_name));
@@ -300,9 +304,10 @@ void PortReporter::mark_port(Scan& scan, uint32_t vni, const DiscoveredPort& fou
   const Link& link = *found.link;
   const std::span<const Link> links = scan.evidence.links;
   uint64_t marked_mac = 0;
-  ChosenAddress chosen = found.is_assigned ? ChosenAddress() : read_chosen_address(link);
+  bridge::ChosenAddress chosen =
+      found.is_assigned ? bridge::ChosenAddress() : read_chosen_address(link);
   if (!found.is_assigned && (has_vm || is_listed_in(scan.answer.standby_vms(), vni, found.mac))) {
-    chosen = {found.mac, found.is_confirmed ? get_guest_stamp(links, link) : uint16_t{0}};
+    chosen = {found.mac, found.is_confirmed ? bridge::get_guest_stamp(links, link) : uint16_t{0}};
   }
   if (found.is_assigned) {
     marked_mac = bridge::get_port_address(found.mac) != link.mac ? found.mac : 0;
@@ -311,6 +316,11 @@ void PortReporter::mark_port(Scan& scan, uint32_t vni, const DiscoveredPort& fou
     // must not lead to an entry with anything to protect.
     const bool is_shared = inventory::has_shared_address(*scan.find_local_vm(vni, found.mac));
     marked_mac = found.is_peer_address || (is_shared && found.is_confirmed) ? found.mac : 0;
+    // A guest must not leave an entry with an operator's tags by changing its address.
+    if (is_shared && found.new_peer_mac != 0) {
+      chosen.mac = found.new_peer_mac;
+      marked_mac = 0;
+    }
   } else if (needs_placeholder(scan, vni, found)) {
     marked_mac = bridge::make_placeholder_address(link);
     schema::ReportedPort& port = scan.ports[{vni, marked_mac}].emplace(make_port(
@@ -333,7 +343,7 @@ void PortReporter::mark_port(Scan& scan, uint32_t vni, const DiscoveredPort& fou
         old_mac != 0 && old_mac != chosen.mac && !found.is_assigned &&
         old_mac == bridge::read_port_mark(link, bridge::PortMark::kGuestAddress)) {
       write_port_mark(scan.netlink, link, bridge::PortMark::kGuestAddress, 0);
-      return;
+      return write_chosen_address(scan.netlink, link, chosen);
     }
     write_chosen_address(scan.netlink, link, chosen);
     write_port_mark(scan.netlink, link, bridge::PortMark::kGuestAddress, marked_mac);

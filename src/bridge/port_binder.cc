@@ -10,6 +10,7 @@
 #include <random>
 #include <utility>
 
+#include "bridge/chosen_address.h"
 #include "bridge/device_identity.h"
 #include "bridge/guest_directory.h"
 #include "bridge/port_marks.h"
@@ -439,13 +440,17 @@ void PortBinder::bind_network(const VxlanNetwork& vxlan_network, const AdoptedNe
     }
     // An address that a guest has chosen says nothing of the port's next guest, and neither does
     // the static entry that was written for it.
-    if (slot.mac != 0 && read_port_mark(*port.link, PortMark::kChosenAddress) != 0) {
-      if (get_checked_carrier_id(devices_, port.link->ifindex) !=
-          get_carrier_id(links, *port.link)) {
+    if (const ChosenAddress chosen = read_chosen_address(*port.link); chosen.mac != 0) {
+      if (slot.mac != 0 && !list_guest_taps(links, *port.link).empty() &&
+          get_checked_carrier_id(devices_, port.link->ifindex) !=
+              get_carrier_id(links, *port.link)) {
         store_shared(slot.is_confirmed, 0);
         store_shared(slot.claimed_mac, 0);
       }
       port.source_macs.erase(slot.mac);
+      if (chosen.guest_stamp == get_guest_stamp(links, *port.link)) {
+        port.source_macs.insert(chosen.mac);
+      }
     }
     // A guest can still send after its VM has left this host.
     if (const auto previous = previous_macs_.find(&slot);

@@ -4,7 +4,7 @@
 //   overlay-guest-MAC-IFINDEX   The guest's address, if the port's own does not show it.
 //   overlay-tags-HASH-IFINDEX   The tags of the guest's libvirt domain, and the port's carrier ID.
 //                               A domain without tags has it only in a network that accepts them.
-//   overlay-chosen-MAC-IFINDEX  For the agent itself: see adopt/chosen_address.h.
+//   overlay-chosen-MAC-IFINDEX  See bridge/chosen_address.h.
 //
 // A VM's entry outlives its domain until the host's report reaches a controller, and the next
 // domain may have the same address. overlayd therefore gives the entry of a domain only to a port

@@ -146,6 +146,42 @@ def test_port_that_appears_while_its_agent_is_stopped_is_reported(fleet):
         wait_for_vm(fleet, guest.mac, tags=[tag])
 
 
+def test_container_that_changes_its_address_keeps_an_operators_tags(fleet):
+    h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=2, layout=UNNAMED_PORTS)
+    add_network_with_rules(fleet)
+    denied, allowed, peer = map(LinuxGuest, (h1, h1, h2))
+    for guest in (denied, allowed):
+        guest.wait_for_ping(peer.ipv4)
+    fleet.run_overlayctl("vm", "set-tags", find_vm(fleet, denied.mac)["name"], 66, "--wait")
+    for guest in (denied, allowed):
+        guest.mac = f"02{guest.mac[2:]}"
+        guest.run_shell(f"ip link set nic1 down; ip link set nic1 address {guest.mac} up; "
+                        f"ip link set eth0 address {guest.mac}")
+        assert guest is allowed or not guest.can_ping(peer.ipv4, 2)
+    allowed.wait_for_ping(peer.ipv4)
+    assert not denied.can_ping(peer.ipv4) and not find_vm(fleet, denied.mac)
+
+
+def test_idle_tagged_guest_keeps_its_network_in_a_take_over(fleet):
+    h1, h2 = create_reporting_hosts(fleet, 2, adopted_count=1, layout=UNNAMED_PORTS)
+    add_network_with_rules(fleet)
+    peer, idle = TapGuest(h1), TapGuest(h2)
+    for guest in (peer, idle):
+        guest.announce_address()
+        wait_for_vm(fleet, guest.mac)
+    fleet.run_overlayctl("vm", "set-tags", find_vm(fleet, idle.mac)["name"], "1,2", "--wait")
+    h2.run_shell("ip link set br100 type bridge fdb_flush")
+    h2.take_over()
+    wait_for_delivery(peer, idle)
+
+
+def test_invalid_tags_do_not_matter_in_a_network_that_ignores_them(fleet):
+    [host] = create_reporting_hosts(fleet, 1, adopted_count=0)
+    guest = TapGuest(host)
+    write_domain(host, guest, tags="-1")
+    wait_for_vm(fleet, guest.mac)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="with a declared inventory, only `vm move` tells of a migration")
 def test_unannounced_migration_of_a_declared_vm_keeps_its_network(fleet):
