@@ -35,4 +35,5 @@ Taking it for a request lets any server that streams, and that may reach all por
 The flow now ends at its first denied datagram, but only with evidence that the VM can be the client: equal ports, a rule that names the peer's port, or a flow that only the default had admitted.
 Deciding when the flow is accepted would save that datagram. It was rejected, because a plain exchange of requests and answers would then outlast its rule.
 
-The third kind needs a new phase. After a downgrade, 0.5.0 takes such an entry for a flow of the VM's own that does not expire. Its replies still need a rule that lets the VM open it.
+**Wrong guess:** the third kind first had a phase of its own. An independent tester showed that 0.5.0 takes it for a flow of the VM's own after a downgrade, and drops it in a move,
+so the flow outlasted a later denial. It is now an ordinary accepted flow with a second entry, whose key 0.5.0 never looks up.

@@ -14,7 +14,8 @@
 
 namespace overlay::policy {
 
-/// Up to kOpenStream, they are ordered by their timeouts.
+/// Up to kOpenStream, they are ordered by their timeouts. Release 0.5.0 would take a further one
+/// for a connection of the VM's own.
 enum class Phase : uint8_t {
   kAbsent,
   /// A writer is replacing the entry's key.
@@ -40,8 +41,6 @@ enum class Phase : uint8_t {
   /// Only an audit has delivered the peer's datagrams. They can be the replies of a flow that is
   /// older than the table, so the VM's first datagram after the audit opens the flow.
   kAuditedFlow,
-  /// A kAcceptedFlow that only the network's default has admitted.
-  kDefaultFlow,
   /// Only a result of select_next_phase(): the entry keeps its phase and its time.
   kUnchanged = 15,
 };
@@ -59,8 +58,6 @@ enum class Event : uint8_t {
   kReceivedReset,
   /// A packet of another protocol than TCP was delivered, and not as a reply.
   kAcceptedDatagram,
-  /// The same, but no rule matches it.
-  kDefaultDatagram,
   /// The same, but the rules deny it.
   kAuditedDatagram,
   /// The rules no longer allow the peer's flow, and the VM may open one with the same key.
@@ -71,7 +68,7 @@ enum class Event : uint8_t {
 
 OVERLAY_POLICY_STEP constexpr bool is_opened_by_peer(Phase phase) {
   return phase == Phase::kAcceptedFlow || phase == Phase::kAcceptedStream ||
-         phase == Phase::kAuditedFlow || phase == Phase::kDefaultFlow;
+         phase == Phase::kAuditedFlow;
 }
 
 /// True if the VM has opened the connection, so that its replies can be allowed.
@@ -117,9 +114,7 @@ constexpr Phase select_next_phase(Event event, Phase phase) {
              : phase == kAbsent || phase == kReset || phase == kClosed ? kUnchanged
                                                                        : kReset;
     case Event::kAcceptedDatagram:
-      return phase == kAbsent || is_accepted ? kAcceptedFlow : phase;
-    case Event::kDefaultDatagram:
-      return phase == kAbsent || phase == kAuditedFlow ? kDefaultFlow : phase;
+      return phase == kAbsent || phase == kAuditedFlow ? kAcceptedFlow : phase;
     case Event::kEndedFlow:
       return is_accepted ? kAbsent : kUnchanged;
     case Event::kAuditedDatagram:
@@ -285,6 +280,11 @@ OVERLAY_POLICY_STEP ConnectionKey make_datagram_key(const Packet& fragment) {
           join_addresses(fragment.destination_address, fragment.source_address)};
 }
 
+/// A flow that only the network's default has admitted has a second kAcceptedFlow, with this key.
+OVERLAY_POLICY_STEP ConnectionKey make_default_flow_key(const ConnectionKey& flow) {
+  return {flow.fields << 24 >> 24, flow.addresses};
+}
+
 OVERLAY_POLICY_STEP uint64_t hash_key(const ConnectionKey& key) {
   return wire::mix_bits(key.addresses + key.fields * 0xC2B2AE3D27D4EB4F);
 }
@@ -321,7 +321,7 @@ OVERLAY_POLICY_STEP constexpr Ticks get_age(uint64_t word, Ticks now) {
 OVERLAY_POLICY_STEP constexpr Phase get_phase(uint64_t word, Ticks now) {
   const Phase phase = get_stored_phase(word);
   const Ticks timeout = phase <= Phase::kClosed ? to_age(8) : to_age(300);
-  return (phase < Phase::kAcceptedStream || phase >= Phase::kAuditedFlow) &&
+  return (phase < Phase::kAcceptedStream || phase == Phase::kAuditedFlow) &&
                  get_age(word, now) >= timeout
              ? Phase::kAbsent
              : phase;

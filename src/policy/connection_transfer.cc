@@ -66,7 +66,8 @@ void import_connections(ConnectionTable& table, std::span<const ConnectionRecord
     for (uint64_t ports = record.word == 0 ? record.addresses : 0; ports != 0; ports >>= 16) {
       add_server_port(table, ports);
     }
-    if (key.fields >> 40 == 0 || phase <= Phase::kReserved || phase > Phase::kDefaultFlow) {
+    if ((key.fields >> 40 == 0 && phase != Phase::kAcceptedFlow) || phase <= Phase::kReserved ||
+        phase > Phase::kAuditedFlow) {
       continue;
     }
     uint64_t word = 0;

@@ -91,11 +91,14 @@ OVERLAY_POLICY_STEP Verdict judge_icmp_error(Steps& steps, const EndpointRules& 
 /// the VM's next datagram must count as a request of its own, and not as an answer that would keep
 /// the peer's flow alive without its rule. `denial` and `opening` are the two directions' verdicts.
 template <typename Steps>
-OVERLAY_POLICY_STEP bool may_reverse_flow(Steps& steps, const Packet& packet, Phase phase,
-                                          Verdict denial, Verdict opening) {
+OVERLAY_POLICY_STEP bool may_reverse_flow(Steps& steps, const Packet& packet,
+                                          const ConnectionKey& key, Verdict denial,
+                                          Verdict opening) {
   return packet.source_port == packet.destination_port ||
-         (phase == Phase::kDefaultFlow && denial.rule_index == steps.get_header().rule_count) ||
-         steps.has_port_condition(opening.rule_index, packet.protocol);
+         steps.has_port_condition(opening.rule_index, packet.protocol) ||
+         (denial.rule_index == steps.get_header().rule_count &&
+          steps.update_connection(make_default_flow_key(key),
+                                  tabulate_transitions(Event::kQuery)) == Phase::kAcceptedFlow);
 }
 
 /// `verdict` is that of the rules alone.
@@ -117,8 +120,7 @@ OVERLAY_POLICY_STEP Verdict judge_by_connection(Steps& steps, const RulesHeader&
       return {opening.rule_index, Reason::kReply, true};
     }
     if (opening.is_allowed && packet.kind == PacketKind::kDatagram &&
-        (phase == Phase::kAcceptedFlow || phase == Phase::kDefaultFlow) &&
-        may_reverse_flow(steps, packet, phase, verdict, opening)) {
+        phase == Phase::kAcceptedFlow && may_reverse_flow(steps, packet, key, verdict, opening)) {
       steps.update_connection(key, tabulate_transitions(Event::kEndedFlow));
     }
   } else if (packet.kind == PacketKind::kIcmpError) {
@@ -131,10 +133,15 @@ OVERLAY_POLICY_STEP Verdict judge_by_connection(Steps& steps, const RulesHeader&
   if (packet.kind == PacketKind::kDatagram &&
       (verdict.is_allowed || (header.is_audited != 0 && !steps.is_learning())) &&
       steps.may_open_connection(get_reverse_service(packet))) {
-    steps.update_connection(key, !verdict.is_allowed ? tabulate_transitions(Event::kAuditedDatagram)
-                                 : verdict.rule_index == header.rule_count
-                                     ? tabulate_transitions(Event::kDefaultDatagram)
-                                     : tabulate_transitions(Event::kAcceptedDatagram));
+    steps.update_connection(key, verdict.is_allowed
+                                     ? tabulate_transitions(Event::kAcceptedDatagram)
+                                     : tabulate_transitions(Event::kAuditedDatagram));
+    if (verdict.is_allowed) {
+      steps.update_connection(make_default_flow_key(key),
+                              verdict.rule_index == header.rule_count
+                                  ? tabulate_transitions(Event::kAcceptedDatagram)
+                                  : tabulate_transitions(Event::kEndedFlow));
+    }
   }
   return verdict;
 }

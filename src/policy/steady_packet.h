@@ -72,7 +72,7 @@ using PhaseSet = uint32_t;
 consteval PhaseSet list_steady_phases(Event event) {
   PhaseSet phases = 0;
   for (auto index = static_cast<uint32_t>(Phase::kReset);
-       index <= static_cast<uint32_t>(Phase::kDefaultFlow); ++index) {
+       index <= static_cast<uint32_t>(Phase::kAuditedFlow); ++index) {
     const auto phase = static_cast<Phase>(index);
     const Phase next_phase = select_next_phase(event, phase);
     const bool is_steady = (next_phase == phase || next_phase == Phase::kUnchanged) &&
@@ -90,9 +90,8 @@ OVERLAY_POLICY_STEP PhaseSet get_sender_phases(const SteadyPacket& packet) {
 }
 
 /// The same for the receiver, which also admits a packet that is not `is_allowed` as a reply.
-OVERLAY_POLICY_STEP PhaseSet get_receiver_phases(bool is_allowed, bool is_default = false) {
-  return is_allowed ? (is_default ? list_steady_phases(Event::kDefaultDatagram)
-                                  : list_steady_phases(Event::kAcceptedDatagram))
+OVERLAY_POLICY_STEP PhaseSet get_receiver_phases(bool is_allowed) {
+  return is_allowed ? list_steady_phases(Event::kAcceptedDatagram)
                     : list_steady_phases(Event::kReceivedReply);
 }
 

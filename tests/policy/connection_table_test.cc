@@ -244,6 +244,19 @@ TEST_F(Connections, AFullTablePassesTheFragmentsOfAnAllowedDatagram) {
   EXPECT_FALSE(receive_fragment(48, kDatagramSize));
 }
 
+TEST_F(Connections, AFlowThatTheDefaultAdmitsHasAPhaseThatEveryReleaseKnows) {
+  schema::Network network;
+  network.set_stateful(true);
+  policy = Policy(network);
+  EXPECT_TRUE(receive_packet(udp.reverse()));
+  send_packet(udp);
+  const std::vector<ConnectionRecord> records = export_connections(*table, now.count());
+  EXPECT_FALSE(records.empty());
+  for (const ConnectionRecord& record : records) {
+    EXPECT_EQ(get_stored_phase(record.word), Phase::kAcceptedFlow);
+  }
+}
+
 TEST_F(Connections, ConcurrentWritersLoseNoConnection) {
   constexpr uint32_t kFlowCount = 48'000;
   {

@@ -502,8 +502,7 @@ extern "C" {
   }
   policy::Verdict verdict = match_rules(rules, peer, vm->rules, packet.get_service());
   if (header.is_stateful != 0) {
-    const policy::PhaseSet phases =
-        policy::get_receiver_phases(verdict.is_allowed, verdict.rule_index == header.rule_count);
+    const policy::PhaseSet phases = policy::get_receiver_phases(verdict.is_allowed);
     const policy::RuleSet& reverse_rules = find_service_rules(
         rules, policy::make_service(packet.get_protocol(), packet.get_source_port()));
     bool needs_entry = true;

@@ -160,11 +160,8 @@ const policy::ServiceNode* prefetch_leaf(const policy::RulesView& view, uint8_t 
     uint16_t& allowing_rule = frame->decoded->allowing_rule;
     const bool is_allowed = allowing_rule != kUnjudged;
     allowing_rule =
-        is_entry_current(
-            frame->bucket, frame->packet.get_receiver_key(),
-            policy::get_receiver_phases(
-                is_allowed, allowing_rule == frame->rules->network->policy.get_header().rule_count),
-            now)
+        is_entry_current(frame->bucket, frame->packet.get_receiver_key(),
+                         policy::get_receiver_phases(is_allowed), now)
             ? (is_allowed ? allowing_rule
                           : select_allowing_rule(*frame->rules->network, frame->opening_rules))
             : kUnjudged;
