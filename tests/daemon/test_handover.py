@@ -15,14 +15,14 @@ from scripted_fleet import TIMEOUT, VNI
 from windowed_stream import FrameStream
 
 # The new process's system calls, as (name, occurrence). Before the freeze, it sends one netlink
-# request, and one more for each worker.
+# request, and two more for each worker.
 STEPS = {
     "prepare": ("recvmsg", 1),
     "load": ("recvmsg", 2),
-    "freeze": ("sendmsg", 4),
+    "freeze": ("sendmsg", 5),
     "commit": ("rt_sigpending", 2),
-    "ready": ("sendmsg", 5),
-    "complete": ("sendmsg", 6),
+    "ready": ("sendmsg", 6),
+    "complete": ("sendmsg", 7),
 }
 
 
@@ -34,7 +34,7 @@ def configure_underlay_mtu(fleet):
 
 def inject_fault(step, fault, worker_count=1):
     name, occurrence = STEPS[step]
-    occurrence += worker_count - 1 if name == "sendmsg" else 0
+    occurrence += 2 * (worker_count - 1) if name == "sendmsg" else 0
     return ["env", "ASAN_OPTIONS=detect_leaks=0", "strace", "-D", "-o", "/dev/null", "-e",
             f"trace={name}", "-e", f"inject={name}:{fault}:when={occurrence}"]
 
