@@ -33,8 +33,6 @@ def test_handover_from_the_previous_release(fleet, offloads):
     assert_clean(*streams)
 
 
-@pytest.mark.xfail(reason="a handover to 0.4.0 repeats or loses frames of a fast-path sender, "
-                   "in most runs", strict=False, raises=AssertionError)
 def test_handover_to_the_previous_release(fleet):
     sender, receiver = create_adopted_pair(fleet)
     serialize_links(sender, receiver)

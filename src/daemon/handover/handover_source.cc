@@ -205,6 +205,8 @@ void HandoverSource::handle_prepare(const admin::PrepareRequest& request,
   attempt->process = {connection, pid, open_process(pid)};
 
   attempt->worker_threads = get_worker_threads(*host_.data_plane);
+  attempt->reads_deliveries =
+      wire::has_capability(request.capabilities(), wire::Capability::kPathCounts);
 
   admin::Response response;
   admin::Preparation& preparation = *response.mutable_preparation();
@@ -332,6 +334,11 @@ void HandoverSource::freeze() {
   } catch (const std::runtime_error& error) {
     abort_attempt(error.what());
     return;
+  }
+  // Such a process would report the classifier's frames as missing, and its fences would not stop
+  // them. After an abort, the next renewal restores the lease.
+  if (!attempt_->reads_deliveries) {
+    host_.data_plane->end_receive_lease();
   }
   std::optional<RealtimePriority> priority(attempt_->worker_threads);
   const protocol::Time freeze_time = get_monotonic_time();

@@ -57,6 +57,8 @@ class HandoverSource {
     /// Until then, `prepare_timeout` begins again if the new process is runnable.
     protocol::Time extension_deadline;
     std::vector<pthread_t> worker_threads;
+    /// The new process reads what the classifier has delivered. Release 0.4.0 does not.
+    bool reads_deliveries = true;
     std::vector<uint64_t> uplink_generations;
     std::map<datapath::VmKey, uint64_t> port_generations;
     /// Set once the new process has asked for the freeze.
