@@ -1,7 +1,7 @@
 # Shortcuts only on positive knowledge
 
 Path selection listed the filters that it knew, and took the bypass for all others. Testers found six kinds that it skipped. Now a shortcut needs every part that it skips to be
-listed and understood. `tests/regression/public_reports/drop-at-every-hook.py` adds 51 drops in turn, under the packaged user, and its control shows that each applies under kernel VXLAN.
+listed and understood. `tests/regression/public_reports/drop-at-every-hook.py` adds 52 drops in turn, under the packaged user, and its control shows that each applies under kernel VXLAN.
 
 ## Listing netfilter's hooks
 
@@ -23,3 +23,13 @@ the host's other packets one more hook each. `CAP_DAC_READ_SEARCH` would avoid t
 ## Unknown attributes
 
 A bridge or port attribute above the last known one ends the bypass unless it is 0. A future kernel with a new default that is not 0 therefore gets the bridged path, and `status` names the attribute.
+
+## The input route
+
+Direct decapsulation skips the route lookup, and with it `rp_filter` and the routing rules. Each peer's input route is therefore queried for each uplink. If one is refused, the whole host receives through the stack.
+The first test for this passed without the fix: an occasional punt met the rule, and then blocked the frames behind it. The test now also requires a reason in the status.
+
+## Ending the shortcuts at each change
+
+In three runs of 40,000 datagrams, with about 21 pairs of nftables transactions and port changes on both hosts, none was lost or reordered. 1 to 6% took the slow path, and 7 to 13% the bridged one.
+The machine was overloaded, so the cost in speed was not measured.

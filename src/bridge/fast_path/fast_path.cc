@@ -10,6 +10,7 @@
 #include "bridge/fragment_risks.h"
 #include "bridge/uplink_offloads.h"
 #include "bridge/vxlan_network.h"
+#include "common/address.h"
 
 namespace overlay::bridge {
 namespace {
@@ -169,7 +170,12 @@ void FastPath::apply_changes(const LinkIndex& links) {
        .is_enabled = settings_.is_enabled,
        .filters = filters_.get_filters(),
        .queues = queues_,
-       .links = links.get_links()});
+       .links = links.get_links(),
+       .uplinks = uplinks_});
+  if (const bool has_refused_source = !next_hops_.get_refused_sources().empty();
+      std::exchange(has_refused_source_, has_refused_source) != has_refused_source) {
+    select_receive_modes();
+  }
   block_marks();
   needs_all_devices_ = needs_host_devices_ = needs_peers_ = needs_ports_ = false;
   invalid_devices_.clear();
@@ -249,6 +255,15 @@ void FastPath::select_receive_modes() {
   };
   vxlan_receive_ = select_mode(false);
   geneve_receive_ = select_mode(true);
+  for (Selection<ReceiveMode>* selection : {&vxlan_receive_, &geneve_receive_}) {
+    if (const auto& peers = next_hops_.get_refused_sources();
+        selection->mode == kReceiveDirect && !peers.empty()) {
+      *selection = {
+          kReceiveStack,
+          fmt::format("rp_filter or a routing rule discards the packets of {} on an uplink",
+                      common::format_ipv4(*peers.begin()))};
+    }
+  }
   store_mode(modes_->vxlan_receive_mode, vxlan_receive_.mode);
   store_mode(modes_->geneve_receive_mode, geneve_receive_.mode);
   // Linux gives the packets that it has decrypted in tunnel mode to the uplink's GRO.

@@ -141,6 +141,7 @@ class FastPath {
   /// Not empty while everything is on the slow path.
   std::string host_obstacle_;
   SteeringOwner owner_ = kOwnerKernel;
+  bool has_refused_source_ = false;
   bool needs_all_devices_ = true;
   bool needs_host_devices_ = true;
   bool needs_poll_ = true;

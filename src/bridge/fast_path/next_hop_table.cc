@@ -42,6 +42,7 @@ void NextHopTable::set_peers(std::span<const wire::Ipv4Address> peers) {
     obstacles_.erase(peer);
     route_mtus_.erase(peer);
     restricted_marks_.erase(peer);
+    refused_sources_.erase(peer);
     return true;
   });
   for (const wire::Ipv4Address peer : peers) {
@@ -90,6 +91,15 @@ void NextHopTable::update_entries(const Host& host) {
 
 NextHopTable::PeerRoutes NextHopTable::read_routes(const Host& host, wire::Ipv4Address peer) {
   route_mtus_.erase(peer);
+  refused_sources_.erase(peer);
+  for (const Link& uplink : host.uplinks) {
+    if (uplink.has_carrier &&
+        !routes_.accepts_input(
+            {peer, host.endpoint.address, wire::kFirstLanePort, host.endpoint.vxlan_port},
+            uplink.ifindex)) {
+      refused_sources_.insert(peer);
+    }
+  }
   PeerRoutes routes;
   uint8_t* numbers = routes.table.hop_numbers;
   for (const uint16_t port : {host.endpoint.vxlan_port, kGeneveUdpPort}) {

@@ -24,6 +24,7 @@ class NextHopTable {
     const HostFilters& filters;
     TransmitQueues& queues;
     std::span<const Link> links;
+    std::span<const Link> uplinks;
   };
 
   /// It continues with the entries that an earlier process has left in the maps of `program`.
@@ -46,6 +47,8 @@ class NextHopTable {
   const std::map<wire::Ipv4Address, std::string>& get_obstacles() const { return obstacles_; }
   /// The lowest MTU of each peer's routes for VXLAN, if one has an MTU of its own.
   const std::map<wire::Ipv4Address, uint32_t>& get_route_mtus() const { return route_mtus_; }
+  /// The peers whose packets the IP stack would discard on one of the uplinks.
+  const std::set<wire::Ipv4Address>& get_refused_sources() const { return refused_sources_; }
   /// The marks of classifier/mark_blocks.h, for any peer.
   std::set<io::MarkTest> list_restricted_marks() const;
 
@@ -80,6 +83,7 @@ class NextHopTable {
   uint8_t host_dscp_ = 0;
   std::map<wire::Ipv4Address, std::string> obstacles_;
   std::map<wire::Ipv4Address, uint32_t> route_mtus_;
+  std::set<wire::Ipv4Address> refused_sources_;
   std::map<wire::Ipv4Address, std::set<io::MarkTest>> restricted_marks_;
 };
 

@@ -92,7 +92,8 @@ const Routes::RuleSummary& Routes::get_rules() {
 }
 
 void Routes::query_route(const io::UdpFlow& flow, uint8_t traffic_class, uint32_t mark,
-                         uint32_t flags, std::function<void(nlmsghdr*)> read_route) {
+                         uint32_t flags, std::function<void(nlmsghdr*)> read_route,
+                         int input_ifindex) {
   const std::unique_ptr<nl_msg, decltype(&nlmsg_free)> request(
       nlmsg_alloc_simple(RTM_GETROUTE, NLM_F_REQUEST), nlmsg_free);
   rtmsg header = {.rtm_family = AF_INET,
@@ -104,6 +105,7 @@ void Routes::query_route(const io::UdpFlow& flow, uint8_t traffic_class, uint32_
   nla_put_u32(request.get(), RTA_SRC, htonl(flow.source));
   nla_put_u32(request.get(), RTA_DST, htonl(flow.destination));
   nla_put_u32(request.get(), RTA_MARK, mark);
+  nla_put_u32(request.get(), RTA_IIF, input_ifindex);
   nla_put_u8(request.get(), RTA_IP_PROTO, IPPROTO_UDP);
   nla_put_u16(request.get(), RTA_SPORT, htons(flow.source_port));
   nla_put_u16(request.get(), RTA_DPORT, htons(flow.destination_port));
@@ -135,6 +137,14 @@ std::optional<NextHop> Routes::find_next_hop(const io::UdpFlow& flow, uint8_t tr
     }
   });
   return hop;
+}
+
+bool Routes::accepts_input(const io::UdpFlow& flow, int ifindex) {
+  bool is_local = false;
+  query_route(
+      flow, 0, 0, 0, [&](nlmsghdr* route) { is_local = get_header(route).rtm_type == RTN_LOCAL; },
+      ifindex);
+  return is_local;
 }
 
 bool Routes::is_hashed_by_ports(const io::UdpFlow& flow, uint8_t traffic_class) {

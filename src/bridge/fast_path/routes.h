@@ -28,6 +28,9 @@ class Routes {
   /// adding a header, or if a routing rule is not understood.
   std::optional<NextHop> find_next_hop(const io::UdpFlow& flow, uint8_t traffic_class = 0,
                                        uint32_t mark = 0);
+  /// False if the IP stack would not deliver `flow` from the device `ifindex` to this host, as with
+  /// `rp_filter`.
+  bool accepts_input(const io::UdpFlow& flow, int ifindex);
   /// Those of the routing rules.
   const std::set<io::MarkTest>& get_mark_tests() { return get_rules().mark_tests; }
   /// True if a routing rule tests the source port, or if the route of `flow` has several next hops,
@@ -49,7 +52,7 @@ class Routes {
 
   /// `flags` are RTM_F_* values. Does not call `read_route` if the destination is unreachable.
   void query_route(const io::UdpFlow& flow, uint8_t traffic_class, uint32_t mark, uint32_t flags,
-                   std::function<void(nlmsghdr*)> read_route);
+                   std::function<void(nlmsghdr*)> read_route, int input_ifindex = 0);
   const RuleSummary& get_rules();
 
   /// Absent after a change.

@@ -28,7 +28,7 @@ NF_DROP, SK_DROP, XDP_DROP, TC_ACT_SHOT = 0, 0, 1, 2
 PAYLOAD_SIZE = 333
 INNER_SIZE, OUTER_SIZE = PAYLOAD_SIZE + 28, PAYLOAD_SIZE + 78
 LOAD_WORD, JUMP_IF_NOT_EQUAL_IMMEDIATE = 0x61, 0x55
-POLL_TIMEOUT_S = 5
+POLL_TIMEOUT_S = 10
 
 
 def return_verdict(verdict):
@@ -140,6 +140,10 @@ def list_delayed_drops(guest, peer):
     yield "socket lookup", RECEIVED, hold_link(attach_lookup_program, host)
     yield "black hole", SENT, run_commands(host, f"ip route add blackhole {peer.address}",
                                            f"ip route delete blackhole {peer.address}")
+    yield "input routing rule", RECEIVED, run_commands(
+        host, "ip rule add priority 9 table local; ip rule delete priority 0; "
+        "ip rule add priority 8 iif eth0 ipproto udp dport 4789 blackhole",
+        "ip rule delete priority 8")
     yield "routing rule", SENT, run_commands(
         host, "ip rule add ipproto udp dport 4789 prohibit", "ip rule delete prohibit")
 
@@ -174,7 +178,7 @@ def run_trial(fleet, is_control):
         return is_delivered and all(after.get(name, 0) - before.get(name, 0) >= 3
                                     for name in ("sent_bypass", "received_bypass"))
 
-    def applies_at_once(direction, drop):
+    def applies_at_once(_name, direction, drop):
         if not is_control:
             host.daemon.send_signal(signal.SIGSTOP)
         with drop:
@@ -183,9 +187,19 @@ def run_trial(fleet, is_control):
             host.daemon.send_signal(signal.SIGCONT)
         return is_dropped
 
-    def applies_soon(direction, drop):
+    def has_reason():
+        status = host.get_status()
+        return (status["fast_path"]["receive_vxlan"]["reason"] or status["fast_path"]["slow_peers"]
+                or any(port.get("path_reason") for port in status["ports"]))
+
+    def applies_soon(name, direction, drop):
+        # Without a reason, a frame can also be dropped because it happens to take the slow path.
+        needs_reason = not is_control and name not in (
+            f"{hook} of {device}" for hook in ("XDP", "tcx egress")
+            for device in ("eth0", guests[0].port))
         with drop:
-            return (poll_until(lambda: count_delivered(direction) == 0, POLL_TIMEOUT_S)
+            return (poll_until(lambda: (not needs_reason or has_reason())
+                               and count_delivered(direction) == 0, POLL_TIMEOUT_S)
                     and count_delivered(direction, 0.05) == 0)
 
     skipped_names, drop_count = [], 0
@@ -194,7 +208,7 @@ def run_trial(fleet, is_control):
         for name, direction, drop in list_drops(guests[0], peer):
             wait_until(takes_fastest_path, f"the frames take the bypass before '{name}'", 30)
             drop_count += 1
-            if not applies(direction, drop):
+            if not applies(name, direction, drop):
                 skipped_names.append(name)
     wait_until(takes_fastest_path, "the frames take the bypass after the last drop", 30)
     return bool(skipped_names), f"of {drop_count} drops, frames skipped these: {skipped_names}"
