@@ -20,12 +20,13 @@ The programs of 0.5.0 deny under either tombstone. A downgrade within 10 s of re
 
 | Option | Verdict |
 |---|---|
-| A higher priority for its entry | Other accepted connections would still replace it, or peers could fill the table. A reset that the VM ignores also lets it expire |
+| A higher priority for its entry | Other accepted connections would still replace it, or peers could fill the table. |
 | Resume no connection once an entry was replaced | Older connections of a busy server would stall for good |
 | A bit for each port | It needs 8 KiB, and a block has 4,048 spare bytes. Ports that share a bit would stall older connections |
 | **An exact set of 1,024 ports** | Chosen. Ports from 32768 have their own half, so passive FTP displaces no service |
 
-A VM that both listens on a port and connects from it loses such a connection if that loses its entry.
+**Wrong guess:** the first version recorded the port at each SYN-ACK. An independent tester showed that this stalls the older connections that a peer-to-peer program has opened from its listening port.
+The port is now recorded only when an entry is lost, and the peer's FIN or reset no longer lets an entry expire. Such a program is still affected once its table has overflowed.
 
 ## A flow that the peer has opened, after its rule has gone
 

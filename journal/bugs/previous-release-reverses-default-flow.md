@@ -1,6 +1,6 @@
 # Previous release reverses default flow
 
-Status: open. Severity 1. Found by an independent model tester of the rules' fixes. It came with `Phase::kDefaultFlow`; a fleet of release 0.5.0 alone does not have it.
+Status: fixed. Severity 1. Found by an independent model tester of the rules' fixes. It came with `Phase::kDefaultFlow`; a fleet of release 0.5.0 alone does not have it.
 
 **Trigger:** In a stateful network, only `default allow` has admitted a peer's UDP flow to a VM that may reach that peer. Then the VM's host hands over to release 0.5.0, or the VM migrates to a host of that release and answers. A rule that denies the peer is added.
 
@@ -8,4 +8,6 @@ Status: open. Severity 1. Found by an independent model tester of the rules' fix
 
 **Cause:** Release 0.5.0 does not know the phase. In a shared table it reads it as a flow of the VM's own that never expires. In a move it ignores the record, so the VM's next datagram opens the flow.
 
-**Test:** None yet, because the tests build only release 0.4.0, which has no connection tables.
+**Fix:** The phase is deleted. Such a flow is an ordinary accepted one, with a second entry that 0.5.0 never looks up.
+
+**Test:** `AFlowThatTheDefaultAdmitsHasAPhaseThatEveryReleaseKnows` in `tests/policy`. The handover and the move to 0.5.0 were repeated by hand, and passed no denied datagram.

@@ -105,14 +105,13 @@ constexpr Phase select_next_phase(Event event, Phase phase) {
     case Event::kReceivedReply:
       return is_accepted || phase == kReset || phase == kClosed ? kUnchanged : refreshed;
     case Event::kReceivedFin:
-      return is_accepted                                               ? kAcceptedFlow
-             : phase == kAbsent || phase == kReset || phase == kClosed ? kUnchanged
-             : phase == kFinSent                                       ? kClosed
-                                                                       : kFinReceived;
+      // Only the VM ends an accepted stream, because it may ignore the peer's FIN or reset.
+      return is_accepted || phase == kAbsent || phase == kReset || phase == kClosed ? kUnchanged
+             : phase == kFinSent                                                    ? kClosed
+                                                                                    : kFinReceived;
     case Event::kReceivedReset:
-      return is_accepted                                               ? kAcceptedFlow
-             : phase == kAbsent || phase == kReset || phase == kClosed ? kUnchanged
-                                                                       : kReset;
+      return is_accepted || phase == kAbsent || phase == kReset || phase == kClosed ? kUnchanged
+                                                                                    : kReset;
     case Event::kAcceptedDatagram:
       return phase == kAbsent || phase == kAuditedFlow ? kAcceptedFlow : phase;
     case Event::kEndedFlow:
@@ -210,8 +209,8 @@ struct ConnectionTable {
   uint64_t tracking_state;
   uint64_t has_probe_requests;
   std::array<ProbeRequest, kProbeRequestCount> probe_requests;
-  /// The ports on which the VM has accepted TCP connections, four in each word. They keep the
-  /// direction of a connection whose entry has expired or was replaced.
+  /// The VM's ports of the accepted TCP connections for which `entries` had no room, four in each
+  /// word. They keep the direction of those connections.
   std::array<uint64_t, kServerPortWordCount> server_ports;
   /// The kFragmented entries for which `entries` had no room: a hash of the key, and the time.
   std::array<uint64_t, kSpareDatagramCount> spare_datagrams;
@@ -396,6 +395,15 @@ OVERLAY_POLICY_STEP Phase update_entry(ConnectionTable& table, const ConnectionK
   return phase;
 }
 
+/// For the `word` of an unexpired entry that is replaced, or for which there is no room.
+OVERLAY_POLICY_STEP void record_lost_entry(ConnectionTable& table, uint64_t word) {
+  const uint64_t key_fields = word >> ConnectionEntry::kKeyShift;
+  if (static_cast<uint8_t>(key_fields >> 32) == wire::kProtocolTcp &&
+      is_opened_by_peer(get_stored_phase(word))) {
+    add_server_port(table, get_local_port(key_fields));
+  }
+}
+
 enum class InsertResult : uint8_t { kInserted, kFull, kContended };
 
 /// `key` must have no entry. Two concurrent calls can give it two, of which the second is not used.
@@ -419,10 +427,14 @@ OVERLAY_POLICY_STEP InsertResult insert_entry(ConnectionTable& table, const Conn
   const uint64_t word = load_word(entry.word);
   const uint64_t reserved_word = make_word(key.fields, Phase::kReserved, now);
   if (best < kSearchLength) {
+    record_lost_entry(table, make_word(key.fields, phase, time));
     return InsertResult::kFull;
   }
   if (score(word, now) != best / kSearchLength || !replace_word(entry.word, word, reserved_word)) {
     return InsertResult::kContended;
+  }
+  if (best / kSearchLength < kFreeEntryScore) {
+    record_lost_entry(table, word);
   }
   store_word(entry.addresses, key.addresses);
   replace_word(entry.word, reserved_word, make_word(key.fields, phase, time));
@@ -441,7 +453,7 @@ OVERLAY_POLICY_STEP bool has_spare_datagram(ConnectionTable& table, const Connec
          get_phase(make_word(0, Phase::kFragmented, word & kTickMask), now) != Phase::kAbsent;
 }
 
-/// A segment from a port that has accepted connections does not resume one as the VM's own.
+/// A segment from one of `server_ports` does not resume one as the VM's own.
 OVERLAY_POLICY_STEP Transitions restore_direction(ConnectionTable& table, const ConnectionKey& key,
                                                   Transitions transitions) {
   if ((transitions != tabulate_transitions(Event::kSentSegment) &&
@@ -462,9 +474,6 @@ OVERLAY_POLICY_STEP Phase update_connection(ConnectionTable& table, const Connec
   constexpr int kMaxAttemptCount = 4;
   transitions = restore_direction(table, key, transitions);
   const Phase phase = update_entry(table, key, transitions, now);
-  if (transitions == tabulate_transitions(Event::kSentSynAck) && phase != Phase::kOpening) {
-    add_server_port(table, get_local_port(key.fields));
-  }
   if (phase != Phase::kUnchanged) [[likely]] {
     return phase;
   }

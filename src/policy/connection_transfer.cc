@@ -107,9 +107,6 @@ uint32_t sweep_connections(ConnectionTable& table, uint64_t now_ns) {
     const Phase phase = get_phase(word, now);
     if (phase == Phase::kAbsent) {
       replace_word(entry.word, word, make_word(word >> ConnectionEntry::kKeyShift, phase, now));
-    } else if (phase == Phase::kAcceptedStream) {
-      // Another port may have replaced it, and release 0.5.0 records none.
-      add_server_port(table, get_local_port(word >> ConnectionEntry::kKeyShift));
     }
     count += is_opened_by_vm(phase) && phase > Phase::kClosed ? 1 : 0;
   }

@@ -225,6 +225,14 @@ TEST_F(Connections, AnAcceptedStreamThatLostItsEntryDoesNotBecomeTheVms) {
   }
 }
 
+TEST_F(Connections, APeersResetDoesNotMakeAnAcceptedStreamTheVms) {
+  send_packet(tcp.with_flags(kTcpSyn | kTcpAck));
+  receive_packet(tcp.reverse().with_flags(kTcpReset));
+  now += 1h;
+  send_packet(tcp.with_flags(kTcpAck));
+  EXPECT_FALSE(receive_packet(tcp.reverse()));
+}
+
 TEST_F(Connections, AFullTablePassesTheFragmentsOfAnAllowedDatagram) {
   for (uint32_t index = 0; index < 300'000; ++index) {
     send_packet(make_flow(index, wire::kProtocolUdp));
