@@ -211,6 +211,21 @@ void set_host_managed(const Arguments& arguments, bool is_managed) {
   client.wait_until(wait);
 }
 
+/// The kernel has the traffic, so a failure is only a warning.
+void report_hand_back(Arguments arguments) {
+  constexpr double kMaxTimeoutSeconds = 5;
+  arguments.client.timeout_seconds = std::min(arguments.client.timeout_seconds, kMaxTimeoutSeconds);
+  ctl::api::ChangeRequest request = make_managed_request(arguments, false);
+  request.set_reports_hand_back(true);
+  // Another take-over may have followed already.
+  request.set_keeps_owner(true);
+  try {
+    ctl::OperatorClient(arguments.client).make_change(request, /*retries_refusal=*/false);
+  } catch (const ctl::CallError& error) {
+    spdlog::warn("the host counts as adopted until its agent reports otherwise: {}", error.what());
+  }
+}
+
 void wait_for_tables(const Arguments& arguments) {
   ctl::api::WaitRequest wait;
   wait.set_revision(0);
@@ -390,6 +405,7 @@ void run_take_over(const Arguments& arguments) {
 
 void run_hand_back(const Arguments& arguments) {
   run_adoption_command(rotate_endpoints(arguments), hand_back_host, "the kernel");
+  report_hand_back(rotate_endpoints(arguments));
 }
 
 }  // namespace overlay::adopt

@@ -141,6 +141,7 @@ class CommandHandler {
             state_.lost_revision != 0 && removal.with_vms()) {
           return record_evictions(removal.names(), decision_);
         }
+        record_hand_back();
         return edit_inventory(reconcile_edit());
       case api::ChangeRequest::kSetStage:
         return set_stage(request_.set_stage());
@@ -366,6 +367,14 @@ class CommandHandler {
     }
   }
 
+  /// The host's agent may be stopped, and then cannot report it.
+  void record_hand_back() {
+    if (const std::string& name = request_.edit().set_managed().name();
+        request_.reports_hand_back() && state_.adoption_reports.contains(name)) {
+      (*decision_.change.mutable_adoption_reports())[name] = false;
+    }
+  }
+
   /// The request's edit, with what the hosts know better than a file.
   schema::InventoryEdit reconcile_edit() {
     schema::InventoryEdit edit = request_.edit();
@@ -406,6 +415,9 @@ class CommandHandler {
     if (is_recovery) {
       check_recovery(state_, presence_, edit, change);
     } else {
+      if (edit.has_replace()) {
+        check_live_hosts_kept(state_, presence_, change);
+      }
       check_new_networks(decision_, change);
       check_exempt_peers(state_, change);
       check_new_moves(state_, presence_, change);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "controller/membership/host_stream.h"
 #include "inventory/edit.h"
 #include "inventory/validation.h"
 
@@ -55,6 +56,20 @@ void check_owner_kept(const FleetState& state, const schema::InventoryEdit::SetF
   } else if (entry.host.unmanaged() &&
              (entry.host.reports_ports() || has_adopted_vm(state.inventory, entry))) {
     refuse_take_over(edit.name());
+  }
+}
+
+void check_live_hosts_kept(const FleetState& state, const Presence& presence,
+                           const schema::InventoryChange& change) {
+  for (const std::string& name : change.removed_hosts()) {
+    const inventory::HostEntry& entry = inventory::get_host(state.inventory, name);
+    if (entry.host.reports_ports() && has_adopted_vm(state.inventory, entry) &&
+        (presence.contains(name) || presence.contains(get_agent_key(name)))) {
+      inventory::reject_entry("host", name,
+                              "the file lacks it, but it is connected and has VMs; list it, or "
+                              "evict it first",
+                              inventory::RequestError::kRefused);
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "controller/fleet_state.h"
+#include "controller/membership/presence.h"
 
 namespace overlay::controller {
 
@@ -20,5 +21,10 @@ void check_owner_kept(const FleetState& state, const schema::InventoryEdit::SetF
 /// with a warning in `response`.
 void keep_owners(const FleetState& state, schema::InventorySpec& spec,
                  api::ChangeResponse& response);
+
+/// Throws RequestError if `change`, which a file makes, removes a connected host that reports VMs.
+/// A file need not list those, so it can lack a host that has joined without anyone's noticing.
+void check_live_hosts_kept(const FleetState& state, const Presence& presence,
+                           const schema::InventoryChange& change);
 
 }  // namespace overlay::controller

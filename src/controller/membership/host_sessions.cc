@@ -273,6 +273,12 @@ void HostSessions::decide_reports(Decision& decision) const {
     if (decision.lost_revision == 0 && session.status.has_is_adopted()) {
       record_adoption_report(hello, session.status.is_adopted(), session.join_order, directory_,
                              decision);
+    } else if (decision.lost_revision == 0 && hello.agent_mode() == schema::AGENT_MODE_CONTINUOUS &&
+               session.status.applied_revision() != 0 &&
+               decision.state.adoption_reports.contains(hello.host_name()) &&
+               !decision.state.rollout.hosts.at(hello.host_name()).is_managed) {
+      // This agent sends no report, so none would ever replace that of an earlier one.
+      record_adoption_report(hello, false, session.join_order, directory_, decision);
     } else if (decision.lost_revision != 0 && !is_agent(hello) && session.sent_revision != 0) {
       record_armed_moves(hello, decision);
     }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "inventory/edit.h"
+#include "inventory/reported_entries.h"
 #include "inventory/validation.h"
 
 namespace overlay::controller {
@@ -11,6 +12,41 @@ namespace {
 bool is_evicted(const FleetState& state, const std::string& name) {
   const auto held = state.held_ports.find(name);
   return held != state.held_ports.end() && held->second.is_evicted();
+}
+
+/// As any eviction does, gives another reporting host the VMs of evicted ones that must keep the
+/// operator's settings wherever the cloud restarts them. It prefers a member of the VM's network.
+void keep_declared_vms(const FleetState& state, schema::InventorySpec& spec) {
+  std::set<std::string> reporting_names;
+  std::string default_name;
+  for (const schema::Host& host : spec.hosts()) {
+    if (host.reports_ports()) {
+      reporting_names.insert(host.name());
+      if (!is_evicted(state, host.name()) && (default_name.empty() || !host.unmanaged())) {
+        default_name = host.name();
+      }
+    }
+  }
+  std::map<std::string, const schema::Network*> networks;
+  for (const schema::Network& network : spec.networks()) {
+    networks[network.name()] = &network;
+  }
+  std::map<std::string, std::string> members_by_network;
+  for (const schema::VmSpec& listed : spec.vms()) {
+    if (reporting_names.contains(listed.host()) && !is_evicted(state, listed.host())) {
+      members_by_network.emplace(listed.network(), listed.host());
+    }
+  }
+  for (schema::VmSpec& listed : *spec.mutable_vms()) {
+    const auto network = networks.find(listed.network());
+    if (!default_name.empty() && is_evicted(state, listed.host()) &&
+        reporting_names.contains(listed.host()) && !listed.vm().is_reported() &&
+        listed.vm().port_type() == schema::PORT_TYPE_ADOPTED && network != networks.end() &&
+        inventory::has_operator_settings(listed.vm(), *network->second)) {
+      listed.set_host(members_by_network.emplace(listed.network(), default_name).first->second);
+      listed.mutable_vm()->clear_interface();
+    }
+  }
 }
 
 class HostMerger {
@@ -151,6 +187,11 @@ void record_evictions(const google::protobuf::RepeatedPtrField<std::string>& nam
 }
 
 void remove_evicted_hosts(const FleetState& state, schema::InventorySpec& spec) {
+  if (std::ranges::none_of(state.held_ports,
+                           [](const auto& entry) { return entry.second.is_evicted(); })) {
+    return;
+  }
+  keep_declared_vms(state, spec);
   const auto erase_entries = [&](auto& entries, const auto& get_host_name) {
     const auto is_erased = [&](const auto& entry) {
       return is_evicted(state, std::invoke(get_host_name, entry));

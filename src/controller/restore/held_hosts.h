@@ -18,7 +18,7 @@ void merge_held_hosts(const FleetState& state, schema::InventorySpec& spec,
 /// for remove_evicted_hosts(). Throws RequestError.
 void record_evictions(const google::protobuf::RepeatedPtrField<std::string>& names,
                       Decision& decision);
-/// Also removes their VMs.
+/// Also removes their VMs, except those that any eviction keeps.
 void remove_evicted_hosts(const FleetState& state, schema::InventorySpec& spec);
 
 }  // namespace overlay::controller
