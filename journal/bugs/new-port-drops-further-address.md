@@ -13,3 +13,7 @@ indexes only after the control thread had bound all ports.
 **Cost:** That worker stops for the rest of the update.
 
 **Test:** `tests/regression/adoption/new-port-drops-further-address.py`.
+
+**Later failures:** At a load average above 100, the script failed in 8 of 16 runs, also with `--control`. It put the new port on the bridge, took it off, and waited 0.3 s. If `overlayd` was slower than that, the port's
+first frames passed by its earlier identification, and the next ones were sent while it was on no bridge. In the two traced runs, the port's own `rx_dropped` had all but two of the lost frames.
+The script now starts with a port that has never been on a bridge, and passed 16 of 16 runs under the same load.

@@ -17,6 +17,13 @@ FRAME_COUNT_AFTER_START = 200
 TIMEOUT_S = 20
 
 
+class DetachedGuest(TapGuest):
+    """Its port has never been on a bridge, so no earlier identification lets a frame pass."""
+
+    def _attach_port(self, host):
+        host.run_shell(f"ip link set dev {self.port} address {self._port_address} up")
+
+
 def count_lost_frames(sender, receiver, source_macs):
     """Attaches the port of `sender` to its bridge while it sends."""
     received = set()
@@ -53,8 +60,7 @@ def check_starts(fleet, is_control):
     lost_counts = []
     for index in range(START_COUNT):
         sender.stop_guest()
-        sender = TapGuest(sender.host, 100, sender.mac, f"vnet{10 + index}")
-        sender.host.run_shell(f"ip link set {sender.port} nomaster")
+        sender = DetachedGuest(sender.host, 100, sender.mac, f"vnet{10 + index}")
         time.sleep(0.3)
         lost_counts.append(count_lost_frames(
             sender, receiver, [sender.mac, sender.mac if is_control else EXTRA_MAC]))
