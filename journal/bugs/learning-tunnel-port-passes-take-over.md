@@ -1,6 +1,6 @@
 # `take-over` accepts an FRR host without `learning off` while its network has no remote VM
 
-**Status:** open. **Severity:** 1.
+**Status:** fixed. **Severity:** 1.
 
 Found by an independent model tester of the clients and connectors.
 
@@ -9,7 +9,12 @@ Found by an independent model tester of the clients and connectors.
 **Observed:** `take-over` succeeds, although docs/platforms/evpn.md says that it refuses the host. After the migration and QEMU's five announcements,
 the guest is unreachable until it sends again.
 
-**Cause:** `check_remote_entries` (src/adopt/preconditions.cc) detects a routing daemon only by its remote entries, and nothing repeats the check. The
-guest's entry is sticky, so FRR installs a sticky entry on the new host, whose bridge ignores the announcements.
+**Cause:** `take-over` detects a routing daemon only by its remote entries. Without one, the guest's entry was sticky, so FRR installed a sticky entry on the new host, whose bridge ignored the announcements.
 
-**Test:** `tests/regression/connectors/learning-tunnel-port-passes-take-over.py`, an expected failure.
+**Fix:** On a VXLAN device that does not learn, a guest's entries stop being sticky when its move is armed, whatever the bridge port's setting.
+
+**Rejected:** Refusing every such host would refuse OpenStack's l2population, which has the same settings.
+
+**Open:** A migration that no hypervisor announces arms no move, and still meets the sticky entry on such a host.
+
+**Test:** `tests/regression/connectors/learning-tunnel-port-passes-take-over.py`.

@@ -668,6 +668,11 @@ void PortBinder::remove_obsolete_pins() {
 
 void PortBinder::follow_tunnel_learning(const VxlanNetwork& network) {
   const Link& tunnel = network.vxlan_device;
+  if (tunnel.ifindex != 0 && tunnel.settings.get_integer(IFLA_VXLAN_LEARNING) == 0) {
+    programmed_tunnels_.insert(tunnel.ifindex);
+  } else {
+    programmed_tunnels_.erase(tunnel.ifindex);
+  }
   if (tunnel.ifindex == 0 || tunnel.port_settings.get_integer(IFLA_BRPORT_LEARNING) != 0) {
     tunnels_without_learning_.erase(tunnel.ifindex);
     return;
@@ -792,15 +797,19 @@ void PortBinder::set_location(SteeringSlot& slot, const std::vector<uint64_t>& e
   const GuestLocation observed = load_shared(slot.location);
   const GuestLocation location = vm.is_armed && observed != kRemote ? observed : vm.location;
   if (location == kArrived || location == kLocal) {
+    const bool is_leaving = vm.is_armed && vm.location == kLocal;
+    const bool is_movable = tunnels_without_learning_.contains(slot.tunnel_ifindex) ||
+                            (is_leaving && programmed_tunnels_.contains(slot.tunnel_ifindex));
+    // A routing daemon announces each write as a move to this host, also if the guest has left.
     if (steering_.get_owner() == kOwnerDaemon &&
-        (static_macs_[&slot] != exclusive_macs || !written_slots_.contains(&slot))) {
+        (static_macs_[&slot] != exclusive_macs || movability_by_slot_[&slot] != is_movable ||
+         (!is_leaving && !written_slots_.contains(&slot)))) {
       for (const uint64_t mac : exclusive_macs) {
         netlink_.add_fdb_entry(
-            {.ifindex = static_cast<int>(slot.ifindex),
-             .mac = mac,
-             .is_movable = tunnels_without_learning_.contains(slot.tunnel_ifindex)});
+            {.ifindex = static_cast<int>(slot.ifindex), .mac = mac, .is_movable = is_movable});
       }
       static_macs_[&slot] = exclusive_macs;
+      movability_by_slot_[&slot] = is_movable;
       written_slots_.insert(&slot);
     }
     if (observed == kArriving || observed == kArrived) {
@@ -875,7 +884,10 @@ void PortBinder::attach_tunnel(const VxlanNetwork& network, std::span<const Link
   const uint32_t max_mtu = get_max_tunnel_mtu(tunnel, links);
   const uint32_t vni = network.vlan != 0 ? kAnyVni : network.vni;
   SteeringDevice device{.role = kRoleTunnel, .vni = vni, .original_mtu = raised_from_mtu};
-  SteeringDevice bridge{.role = kRoleBridge, .vni = vni};
+  const bool suppresses_neighbors =
+      tunnel.port_settings.get_integer(IFLA_BRPORT_NEIGH_SUPPRESS) != 0;
+  SteeringDevice bridge{
+      .role = kRoleBridge, .slot = suppresses_neighbors ? kLearnsNeighbors : 0, .vni = vni};
   if (steering_.get_owner() != kOwnerDaemon) {
     attach_device(network.bridge, bridge);
     attach_device(tunnel, device);

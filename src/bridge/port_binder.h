@@ -172,7 +172,7 @@ class PortBinder {
   /// Removes the `pinned_entries_` that are not in `awaited_entries_`. A sticky entry does not
   /// expire while its address is in use on any port.
   void remove_obsolete_pins();
-  /// Updates `tunnels_without_learning_`.
+  /// Updates `tunnels_without_learning_` and `programmed_tunnels_`.
   void follow_tunnel_learning(const VxlanNetwork& network);
   /// True if the guest has sent from `mac` before its port was identified.
   bool has_sent_early(SteeringSlot& slot, uint64_t mac);
@@ -231,6 +231,11 @@ class PortBinder {
   /// By ifindex. No frame from such a tunnel moves an entry, so its guests' entries are not sticky.
   /// FRR would announce a sticky one as an address that no other host may learn.
   std::set<uint32_t> tunnels_without_learning_;
+  /// By ifindex: the VXLAN devices that do not learn, which a routing daemon may use at any time. A
+  /// leaving guest's entries are not sticky there either.
+  std::set<uint32_t> programmed_tunnels_;
+  /// FdbEntry::is_movable of the entries in `static_macs_`.
+  std::map<const SteeringSlot*, bool> movability_by_slot_;
   /// The networks whose addresses have not changed since remove_outdated_entries().
   std::set<uint32_t> checked_vnis_;
   /// The VXLAN device's ifindex, the address and the VLAN, for each entry of

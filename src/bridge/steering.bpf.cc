@@ -104,7 +104,8 @@ extern "C" [[gnu::section("tc")]] int overlay_ingress(__sk_buff* skb) {
       save_tc_index(skb);
       return check_decapsulated_frame(skb, *state);
     case kRoleBridge:
-      return state->owner == kOwnerKernel ? kContinue : kDrop;
+      return state->owner == kOwnerKernel || updates_neighbor_table(skb, *device) ? kContinue
+                                                                                  : kDrop;
     case kRoleHoldQueue:
       return release_packet(skb, *state, *device);
     case kRolePortHold:

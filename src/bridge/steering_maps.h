@@ -59,9 +59,13 @@ enum HoldDeviceIndex : uint32_t { kPortHoldDevice, kNewPortHoldDevice, kHoldDevi
 /// SteeringDevice::vni of a bridge and of its VXLAN device if each of their VLANs is a network.
 inline constexpr uint32_t kAnyVni = 1 << 24;
 
+/// SteeringDevice::slot of a bridge whose VXLAN port has `neigh_suppress`.
+inline constexpr uint32_t kLearnsNeighbors = 1;
+
 struct SteeringDevice {
   SteeringRole role;
-  /// Of an uplink or a guest port. A relay has that of its guest port, or 0.
+  /// Of an uplink or a guest port. A relay has that of its guest port, or 0. A bridge has
+  /// kLearnsNeighbors or 0.
   uint32_t slot;
   uint32_t vni;
   /// Of a relay or a bridge: the VXLAN device of its network, or 0. Of kRolePortHold: the port.

@@ -1,4 +1,5 @@
-// Keeps the effect of a VXLAN device's `group` and `proxy` while overlayd replaces the device.
+// Keeps the effect of a VXLAN device's `group`, `proxy` and `neigh_suppress` while overlayd
+// replaces the device.
 #pragma once
 
 #include "bridge/classifier/owner_change.h"
@@ -106,6 +107,25 @@ inline bool is_arp_frame(const __sk_buff* skb, uint8_t operation) {
   return skb->protocol == swap_big_endian(kEtherTypeArp) &&
          load_bytes(skb, kEthernetHeaderSize - 2, header, sizeof header) == 0 &&
          load_big_endian<uint16_t>(header) == kEtherTypeArp && header[9] == operation;
+}
+
+/// For the ingress of a bridge. With `neigh_suppress`, all hosts answer from the neighbor entries
+/// that a routing daemon takes from this bridge. True for a local guest's ARP frame or unsolicited
+/// neighbor advertisement. The host forwards neither, and the bridge's egress discards any reply.
+inline bool updates_neighbor_table(const __sk_buff* skb, const SteeringDevice& bridge) {
+  constexpr uint8_t kNeighborAdvertisement = 136;
+  constexpr uint64_t kLinkLocalMulticastPrefix = uint64_t{0xff02} << 48;
+  if (bridge.slot != kLearnsNeighbors || (skb->tc_index & ~kSlotMask) != kGuestFlag) {
+    return false;
+  }
+  if (skb->protocol == swap_big_endian(kEtherTypeArp)) {
+    return true;
+  }
+  alignas(8) uint8_t ip[kIpv6HeaderSize + 1];
+  return skb->protocol == swap_big_endian(kEtherTypeIpv6) &&
+         load_bytes(skb, kEthernetHeaderSize, ip, sizeof ip) == 0 && ip[6] == kProtocolIcmpv6 &&
+         ip[kIpv6HeaderSize] == kNeighborAdvertisement &&
+         load_big_endian<uint64_t>(ip + 24) == kLinkLocalMulticastPrefix;
 }
 
 /// For the egress of a VXLAN device. One with `proxy` answers ARP requests from its neighbor table
