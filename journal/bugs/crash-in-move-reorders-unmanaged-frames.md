@@ -1,6 +1,6 @@
 # A crash of a move's old or new host reorders an unmanaged sender's frames
 
-Status: open, not traced. Severity 3. Finding I of the [promise check](../promise-check.md), seeds 14, 7001 and 7004.
+Status: fixed. Severity 3. Finding I of the [promise check](../promise-check.md), seeds 14, 7001 and 7004.
 
 **Trigger:** `overlayd` crashes on either host of a move, while an unmanaged host sends to the VM.
 
@@ -9,4 +9,4 @@ An adopted host's kernel keeps frames across a crash, and its next process may r
 
 **Tried:** In a unit test, each host restarted once within a stream of 125 frames, with 20 ms from the old host to the new one. The old host's restart lost 4 frames, and none was reordered.
 
-**Test:** None. The unit tests have no kernel queue that outlasts a process.
+**Confirmed cause, fix and test:** See [stalled-old-host-reorders-unmanaged-frames](stalled-old-host-reorders-unmanaged-frames.md).

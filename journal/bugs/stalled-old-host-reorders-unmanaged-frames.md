@@ -13,6 +13,11 @@ The new host also records each direct stream before its first frame, as it did f
 **Rejected:** A permanent entry until the retirement makes the kernel drop the old host's last frames on a slow path, without any fault.
 Recording the arrival only after the old host's drain loses 4.5 s of unmanaged hosts' frames whenever that host is dead.
 
+**Second attempt:** With `--crash`, 1 to 4 of 10 moves still failed. The restarted process held the VM's frames for its first probe of the unmanaged host, and sent them after the pause.
+A stall and a departure now take such frames back.
+
+**Open:** A stall that begins between the check and the send, and lasts until after the arrival, still teaches the kernel the old host.
+
 **Cost:** In a network with unmanaged hosts, a VM's frames wait for one round trip to the new host when its move is armed.
 
 **Test:** `tests/regression/record/stalled-old-host-reorders-unmanaged-frames.py`.

@@ -64,6 +64,7 @@ void Pipeline::resume_release() {
 void Pipeline::complete_batch() {
   context.release_quota = kReleaseQuota;
   while (!schedule.ready.empty() || !context.too_big_signals.empty()) {
+    moves.detect_stalls();
     // Servicing a peer can append to the list.
     for (size_t index = 0; index < schedule.ready.size(); ++index) {
       if (Peer* peer = tables.find_peer(schedule.ready[index])) {

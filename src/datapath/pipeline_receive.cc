@@ -15,8 +15,7 @@ constexpr uint8_t kEcnCapable1 = 1;
 /// True if `source` may have moved to `sender`. A host that takes this one for
 /// unmanaged sends without a grant, and names the VM's location only in its reply to a refusal.
 bool may_have_missed_move(const Context& context, const Vm& source, const Peer& sender) {
-  return !sender.is_unmanaged() && source.peer != nullptr &&
-         (context.is_unmanaged || !is_on_unmanaged_host(source));
+  return !sender.is_unmanaged() && (context.is_unmanaged || !is_on_unmanaged_host(source));
 }
 
 }  // namespace

@@ -501,6 +501,23 @@ TEST_F(UnmanagedPeer, AStalledOldHostPassesItsGuestsFramesToTheNewHost) {
   EXPECT_THAT(new_link.frames, SizeIs(1));
 }
 
+TEST_F(UnmanagedPeer, AStalledOldHostAlsoPassesOnTheFramesThatAwaitAProbe) {
+  old_port.guest_state = GuestState::kUnknown;
+  fleet.get_engine(kOldHost).update_guest_state(old_port.port_id);
+  advance_time(10s);
+  old_link.sends_errors = false;
+  fleet.send_frame(old_port, old_port.make_frame(peer.mac));
+  fleet.send_frame(old_port, old_port.make_frame(wire::kBroadcastMac));
+  ASSERT_TRUE(fleet.get_engine(kOldHost).has_held_frames(get_address(kPeerHost)));
+  fleet.get_host(kOldHost).is_paused = true;
+  set_guest_running(new_port, true);
+  advance_time(1s);
+  fleet.get_host(kOldHost).is_paused = false;
+  advance_time(500ms);
+  EXPECT_THAT(old_link.frames, IsEmpty());
+  EXPECT_THAT(new_link.frames, SizeIs(2));
+}
+
 TEST_F(UnmanagedPeer, DirectFramesFollowThoseThatTheOldHostHasNotRead) {
   record_arrival();
   send_across_unread_frame();

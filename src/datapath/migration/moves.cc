@@ -32,6 +32,12 @@ bool has_had_member(const Network& network, wire::Ipv4Address host, protocol::Ti
                              [&](const auto& entry) { return entry.second->host == host; });
 }
 
+/// True if a VM of another host may send from the further address `mac`.
+bool has_remote_candidate(const Network& network, wire::MacAddress mac) {
+  return std::ranges::any_of(network.extra_addresses.get_candidates(mac),
+                             [](const Vm* vm) { return vm->peer != nullptr; });
+}
+
 /// True if the retired `old_host` may still have this worker's last frames for the moved VM.
 bool may_have_taken_frames(const Peer& old_host, protocol::Time now) {
   const protocol::PeerSession& session = old_host.get_session();
@@ -180,6 +186,7 @@ void Moves::reclaim_frames(const Vm& vm, bool includes_broadcasts) {
     if (source == nullptr || !ports_.contains(source->key) || queued.too_big_event ||
         (!includes_broadcasts && wire::is_multicast(frame.destination)) ||
         source->host != moves_.get_address() ||
+        (frame.source != source->key.mac && has_remote_candidate(*vm.network, frame.source)) ||
         (source->is_routed && !grants_.is_granted(vm, *source))) {
       return false;
     }
@@ -291,6 +298,14 @@ void Moves::on_guest_frames(const Vm& source) {
 bool Moves::must_defer_frames(const Vm& source) {
   const auto port = ports_.find(source.key);
   return port != ports_.end() && port->second.must_defer_frames();
+}
+
+void Moves::detect_stalls() {
+  for (const VmKey key : moving_vms_) {
+    if (const auto port = ports_.find(key); port != ports_.end()) {
+      port->second.detect_stall();
+    }
+  }
 }
 
 bool Moves::hold_frame(const Vm& source, const Vm& destination, const ValidatedFrame& frame) {

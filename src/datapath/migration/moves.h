@@ -32,6 +32,8 @@ class Moves final : public VmListener, public MessageHandler {
   void on_guest_frames(const Vm& source);
   /// See MovingPort::must_defer_frames().
   bool must_defer_frames(const Vm& source);
+  /// Call before the peers release held frames. See MovingPort::detect_stall().
+  void detect_stalls();
   /// For a frame that needs_route(). Returns false if it may be sent.
   bool hold_frame(const Vm& source, const Vm& destination, const ValidatedFrame& frame);
   /// True if no frame from the local `source` to `destination` waits for a move.

@@ -1,5 +1,6 @@
 #include "datapath/migration/moving_port.h"
 
+#include "datapath/held_frame_codec.h"
 #include "protocol/safeguard.h"
 
 namespace overlay::datapath {
@@ -44,6 +45,14 @@ void MovingPort::update_transfers() {
 
 void MovingPort::follow_tables() {
   update_transfers();
+  // The departure passes these frames on. After a stall, it can begin before detect_stall() runs.
+  if (departure_ && !departure_->has_started() &&
+      vm_.port->device->get_guest_state() == GuestState::kUnknown) {
+    take_back_frames();
+  }
+  if (!vm_.port->is_leaving) {
+    moves_.engine.hold_pool.append_frames(moves_.released, deferred_frames_);
+  }
   has_unordered_arrival_ &= vm_.placement.get_unordered_host() != 0;
   outgoing_.follow_tables();
 }
@@ -64,19 +73,48 @@ void MovingPort::on_guest_seen() {
 
 void MovingPort::detect_stall() {
   const protocol::Time now = moves_.engine.now;
-  if (now - kMinStallDuration > std::exchange(stall_check_time_, now) &&
+  if (vm_.port->is_leaving && vm_.port->device->get_guest_state() == GuestState::kUnknown &&
+      now - kMinStallDuration > std::exchange(stall_check_time_, now) &&
       has_unmanaged_member(*vm_.network)) {
     stall_end_time_ = now;
+    take_back_frames();
+    moves_.schedule_update(now);
   }
 }
 
-bool MovingPort::must_defer_frames() {
-  if (!vm_.port->is_leaving || vm_.port->device->get_guest_state() != GuestState::kUnknown) {
-    return false;
+void MovingPort::take_back_frames() {
+  HoldPool& pool = moves_.engine.hold_pool;
+  moves_.tables.update_members(*vm_.network);
+  // The list has one VM of each unmanaged host.
+  for (const Vm* member : vm_.network->routed_vms) {
+    if (!is_on_unmanaged_host(*member) || !member->peer->has_held_frames()) {
+      continue;
+    }
+    HoldQueue frames;
+    member->peer->take_frames([&](const HeldFrame& frame) { return frame.owner == vm_.key; },
+                              frames);
+    while (!frames.empty()) {
+      HeldFrame* frame = pool.pop(frames);
+      const ValidatedFrame original = ValidatedFrame::from_bytes(frame->get_bytes());
+      if (wire::is_multicast(original.destination)) {
+        HeldFrame* copy =
+            pool.allocate_for(member->key.mac, original, frame->encapsulation, frame->enqueued_at);
+        copy->broadcast_id = frame->broadcast_id;
+        pool.free(std::exchange(frame, copy));
+      }
+      pool.push(deferred_frames_, frame);
+    }
   }
-  detect_stall();
-  return confirmed_at_ < stall_end_time_ &&
+}
+
+bool MovingPort::is_awaiting_next_host() const {
+  return vm_.port->is_leaving && confirmed_at_ < stall_end_time_ &&
          moves_.engine.now < stall_end_time_ + kStallReplyTimeout;
+}
+
+bool MovingPort::must_defer_frames() {
+  detect_stall();
+  return is_awaiting_next_host() || !deferred_frames_.empty();
 }
 
 bool MovingPort::hold_frame(const Vm& destination, const ValidatedFrame& frame) {
@@ -221,6 +259,9 @@ void MovingPort::answer_pulls() {
 void MovingPort::update_moves() {
   update_transfers();
   locate_guest();
+  if (!is_awaiting_next_host()) {
+    moves_.engine.hold_pool.append_frames(moves_.released, deferred_frames_);
+  }
   if (get_role() == PortRole::kCurrent && may_have_guest(vm_)) {
     outgoing_.update_routes(arrival_ ? arrival_->get_reader().get_status() : nullptr,
                             confirmed_at_);
@@ -267,6 +308,7 @@ schema::MoveProgress MovingPort::get_progress() const {
 
 void MovingPort::save(state::MovingPort& saved, HeldFrameCodec& codec) {
   saved.set_has_unordered_arrival(has_unordered_arrival_);
+  codec.save(deferred_frames_, *saved.mutable_held_frames());
   outgoing_.save(saved, codec);
   if (arrival_) {
     *saved.mutable_reader() = arrival_->get_reader().get_state();

@@ -10,6 +10,7 @@ class MovingPort {
  public:
   MovingPort(MoveContext& moves, MoveGrants& grants, Vm& vm)
       : moves_(moves), grants_(grants), vm_(vm), outgoing_(moves, vm) {}
+  ~MovingPort() { moves_.engine.hold_pool.append_frames(moves_.released, deferred_frames_); }
 
   /// Call when a location or a VM of the network has changed.
   void follow_tables();
@@ -19,6 +20,9 @@ class MovingPort {
   /// port, because the guest may have left during a stall of this worker. A kernel would learn this
   /// host from them again, and send newer frames here than to the new host.
   bool must_defer_frames();
+  /// If the VM is leaving and this worker has stalled since the previous call, starts that
+  /// deferral.
+  void detect_stall();
   /// Returns false if the frame may be sent.
   bool hold_frame(const Vm& destination, const ValidatedFrame& frame);
   /// `message` is about a VM of the port's network.
@@ -39,8 +43,10 @@ class MovingPort {
   };
 
   protocol::PortRole get_role() const { return vm_.placement.get_role(moves_.get_address()); }
-  /// Advances `stall_end_time_` if this worker has stalled since the previous call.
-  void detect_stall();
+  /// True from a stall until the next host has answered, or has timed out.
+  bool is_awaiting_next_host() const;
+  /// Moves the guest's frames that wait for unmanaged hosts to `deferred_frames_`.
+  void take_back_frames();
   /// A port without its guest asks the VM's other host, which knows of its arrival and of this
   /// host's retirement.
   void locate_guest();
@@ -76,6 +82,8 @@ class MovingPort {
   size_t unconfirmed_read_count_ = 0;
   protocol::Time stall_check_time_ = protocol::kDistantPast;
   protocol::Time stall_end_time_ = protocol::kDistantPast;
+  /// Older than the frames in the port.
+  HoldQueue deferred_frames_;
   protocol::MoveTimer location_timer_;
   bool has_unordered_arrival_ = false;
   schema::MoveProgress notified_progress_ = schema::MOVE_PROGRESS_NONE;

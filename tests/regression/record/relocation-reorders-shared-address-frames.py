@@ -40,7 +40,7 @@ def test_restart(fleet, is_control):
         with fleet.record_event("short_pause", hosts=[former_host.index]):
             former_host.daemon.send_signal(signal.SIGSTOP)
             time.sleep(0.3)
-            if not vm.start_guest():
+            if not vm.start_guest(uses_hook=False):
                 raise SetupError("the libvirt hook has cancelled the start")
             time.sleep(0.5)
             former_host.daemon.send_signal(signal.SIGCONT)
