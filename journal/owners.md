@@ -27,4 +27,5 @@ So the controller keeps every edit but a take-over from making such a host manag
 Each Hello has the host's own entry and ports. They correct the file only where they are newer than the file's revision, which is 0 for a file that is no export, and no older than the backup's tables for that host.
 `overlayd` omits the adoption from its entry if its state directory lacks the record, because its saved tables can predate a hand-back during which it was stopped.
 
-A host that is absent during the recovery gets the file's owner. If it was handed back after the backup, and the file is as old, it adopts itself when it returns.
+A host that is absent during the recovery gets the file's owner. If its first Hello afterwards shows a hand-back since the backup, the commit that admits it makes it unmanaged.
+The file's revision is no longer known then, so a host that also returns with an outdated disk of the lost history can stay with its kernel until the next rollout.

@@ -93,11 +93,13 @@ void keep_owners(const FleetState& state, schema::InventorySpec& spec,
     } else if (current->host.unmanaged() &&
                (host.reports_ports() || current->host.reports_ports() ||
                 bridged_hosts.contains(host.name()))) {
-      if (std::ranges::count(spec.explicitly_managed_hosts(), host.name()) != 0) {
+      if (std::ranges::count(spec.explicitly_managed_hosts(), host.name()) == 0) {
+        host.set_unmanaged(true);
+        kept_names.push_back(host.name());
+      } else if (current->host.reports_ports() || state.processes.contains(host.name())) {
+        // A host that has never joined is like one that the file adds as managed.
         refuse_take_over(host.name());
       }
-      host.set_unmanaged(true);
-      kept_names.push_back(host.name());
     }
   }
   if (!kept_names.empty()) {

@@ -4,6 +4,7 @@
 
 #include "common/address.h"
 #include "controller/membership/supported_releases.h"
+#include "controller/restore/held_hosts.h"
 #include "controller/restore/held_ports.h"
 #include "controller/restore/recovery_evidence.h"
 #include "controller/restore/restore.h"
@@ -189,6 +190,9 @@ std::vector<grpc::Status> decide_joins(const std::vector<std::shared_ptr<HostStr
   }
   recover_unreported_moves(accepted_hellos, decision);
   end_contradicted_moves(accepted_hellos, decision);
+  for (const schema::Hello* hello : accepted_hellos) {
+    keep_late_hand_back(*hello, decision);
+  }
   return statuses;
 }
 

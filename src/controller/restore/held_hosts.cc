@@ -1,6 +1,7 @@
 #include "controller/restore/held_hosts.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "inventory/edit.h"
 #include "inventory/reported_entries.h"
@@ -166,6 +167,39 @@ const schema::HeldPorts* find_current_tables(const FleetState& state, const std:
 void merge_held_hosts(const FleetState& state, schema::InventorySpec& spec,
                       api::ChangeResponse& response) {
   HostMerger(state, spec).merge_hosts(response);
+}
+
+void keep_late_hand_back(const schema::Hello& hello, Decision& decision) {
+  const FleetState& state = decision.state;
+  const std::string& name = hello.host_name();
+  const schema::Host& listed = inventory::get_host(state.inventory, name).host;
+  if (decision.lost_revision != 0 || !hello.held_host().unmanaged() ||
+      !state.rollout.hosts.at(name).needs_readback ||
+      !decision.rollout->hosts.at(name).is_managed ||
+      (!listed.reports_ports() && !listed.has_adoption())) {
+    return;
+  }
+  // Otherwise its tables are those of an outdated disk.
+  const bool is_newer_than_backup = state.histories.find_revision_id(hello.table_revision()) !=
+                                    hello.saved_assignment().revision_history_id();
+  if (!is_newer_than_backup || std::ranges::any_of(decision.rollout->hosts, [](const auto& entry) {
+        return !entry.second.needs_readback && entry.second.stage > schema::STAGE_SWITCHED;
+      })) {
+    return;
+  }
+  schema::InventoryEdit edit;
+  edit.mutable_set_managed()->set_name(name);
+  try {
+    decision.change.mutable_inventory()->MergeFrom(
+        inventory::plan_change(state.inventory, edit, decision.get_next_revision()));
+  } catch (const inventory::RequestError& error) {
+    spdlog::warn("cannot keep a hand-back that the restore has lost: {}", error.what());
+    return;
+  }
+  decision.rollout.edit().recover_host(name, /*is_managed=*/false, /*is_exempt=*/false);
+  decision.record_event(
+      "change-inventory",
+      fmt::format("host '{}' was handed back since the backup, and stays unmanaged", name));
 }
 
 void record_evictions(const google::protobuf::RepeatedPtrField<std::string>& names,

@@ -14,6 +14,10 @@ const schema::HeldPorts* find_current_tables(const FleetState& state, const std:
 void merge_held_hosts(const FleetState& state, schema::InventorySpec& spec,
                       api::ChangeResponse& response);
 
+/// The same for the owner of a host that first rejoins after the recovery has ended. Call after
+/// join_rollout().
+void keep_late_hand_back(const schema::Hello& hello, Decision& decision);
+
 /// The inventory cannot change before the recovery ends, so this only notes the eviction of `names`
 /// for remove_evicted_hosts(). Throws RequestError.
 void record_evictions(const google::protobuf::RepeatedPtrField<std::string>& names,
