@@ -9,5 +9,6 @@ classifier's map, and records the time. `overlayd` restores them once its last r
 
 **Still open:** Linux announces no change of the legacy tables and of BPF attachments, so those apply up to 1 s late. A tracepoint on the return of system calls would see them, but
 would slow every system call of the host. A new egress filter of a VXLAN device needs forwarding entries that only `overlayd` can write.
+`tests/regression/public_reports/unannounced-filter-applies-late.py` is the expected failure.
 
 **Test:** `tests/regression/public_reports/drop-at-every-hook.py` adds each announced drop while `overlayd` is stopped. Before the fix, frames skipped 26 of them.

@@ -8,19 +8,9 @@ With --control, the hosts have no IPsec policy.
 from adoption_setup import AdoptionFleet
 from harness import count_delivered, run_scenario, wait_for_delivery
 from debian_kernel import run_on_debian_kernel
+from esp_policies import KERNEL_MODULES, protect_direction
 
-KERNEL_MODULES = ("xfrm_user", "esp4", "authenc", "echainiv")
 FRAME_COUNT = 20
-ALGORITHMS = f"enc 'ecb(cipher_null)' '' auth 'hmac(sha256)' 0x{'11' * 32}"
-
-
-def protect_direction(source, destination, spi):
-    addresses = f"src {source.address} dst {destination.address}"
-    for host, direction in ((source, "out"), (destination, "in")):
-        host.run_shell(
-            f"ip xfrm state add {addresses} proto esp spi {spi} mode transport {ALGORITHMS}; "
-            f"ip xfrm policy add {addresses} proto udp dport 4789 dir {direction} "
-            "tmpl proto esp mode transport")
 
 
 def check_scenario(fleet, is_control):

@@ -9,20 +9,11 @@ import time
 
 from adoption_setup import AdoptionFleet, LinuxGuest
 from debian_kernel import run_on_debian_kernel
+from esp_policies import KERNEL_MODULES, protect_direction
 from guest_stream import transfer_stream
 from harness import count_delivered, run_scenario, wait_for_delivery
 
 FRAME_COUNT = 20
-ALGORITHMS = f"enc 'ecb(cipher_null)' '' auth 'hmac(sha256)' 0x{'11' * 32}"
-
-
-def protect_direction(source, destination, spi):
-    addresses = f"src {source.address} dst {destination.address}"
-    for host, direction in ((source, "out"), (destination, "in")):
-        host.run_shell(
-            f"ip xfrm state add {addresses} proto esp spi {spi} mode tunnel {ALGORITHMS}; "
-            f"ip xfrm policy add {addresses} proto udp dport 4789 dir {direction} "
-            f"tmpl {addresses} proto esp mode tunnel")
 
 
 def check_delivery(fleet, is_control):
@@ -37,8 +28,8 @@ def check_delivery(fleet, is_control):
         receiver.host.start_daemon()
         receiver.host.run_adopt("take-over", "--clsact")
     wait_for_delivery(sender, receiver)
-    protect_direction(sender.host, receiver.host, 0x101)
-    protect_direction(receiver.host, sender.host, 0x102)
+    protect_direction(sender.host, receiver.host, 0x101, "tunnel")
+    protect_direction(receiver.host, sender.host, 0x102, "tunnel")
     time.sleep(1)
     delivered_count = count_delivered(sender, receiver, FRAME_COUNT)
     has_stream = transfer_stream(client, server)
@@ -46,5 +37,5 @@ def check_delivery(fleet, is_control):
         f"{delivered_count} of {FRAME_COUNT} frames arrived; the TCP stream arrived: {has_stream}")
 
 
-run_on_debian_kernel("xfrm_user", "esp4", "authenc", "echainiv")
+run_on_debian_kernel(*KERNEL_MODULES)
 run_scenario(check_delivery, AdoptionFleet)
