@@ -12,4 +12,4 @@ Status: open. Severity 3. It follows a take-over, `stateful = true`, and a move 
 
 An audit before the enforcement records every flow whose opener sends during it.
 
-**Test:** `test_reply_of_a_udp_flow_that_is_older_than_the_tracking` in `tests/policy/test_connections.py`, an expected failure.
+**Tests:** `test_reply_of_a_udp_flow_that_is_older_than_the_tracking` and `test_udp_flow_survives_a_move_from_an_unmanaged_host` in `tests/policy/test_connections.py`, both expected failures.

@@ -396,3 +396,41 @@ def test_fragment_that_overtakes_the_first(fleet):
         header = struct.pack("!BBHHHBBH", 0x45, 0, 36, 7, fragment_field, 64, socket.IPPROTO_UDP, 0)
         sender.sendto(header + addresses + payload, (server.ipv4, 0))
     assert select.select([responder], [], [], 1)[0] == [responder]
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/older-udp-flow-is-denied.md", strict=True, raises=AssertionError
+)
+def test_udp_flow_survives_a_move_from_an_unmanaged_host(fleet):
+    client, server, _ = create_guests(fleet)
+    fleet.adopt_hosts(server.host)
+    requester, responder = open_udp_flow(client, server)
+    requester.send(b"request")
+    origin = responder.recvfrom(100)[1]
+    client.migrate_guest(server.host, lambda: fleet.run_overlayctl(
+        "vm", "move", client.name, server.host.name))
+    responder.sendto(b"reply", origin)
+    assert select.select([requester], [], [], 2)[0] == [requester]
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/new-gateway-address-needs-controller.md", strict=True,
+    raises=AssertionError
+)
+def test_new_address_of_an_unmanaged_gateway_without_a_controller(fleet):
+    gateway, server = (LinuxGuest(host) for host in fleet.create_hosts(2))
+    fleet.apply_inventory(NETWORK_KEYS, {gateway: "tags = [10]\nis_gateway = true\n",
+                                         server: "tags = [20]\n"})
+    fleet.adopt_hosts(server.host)
+    requester, responder = open_udp_flow(gateway, server)
+
+    def send_request(source_mac):
+        gateway.run_shell(f"ip link set eth0 address {source_mac}; ip neighbor replace "
+                          f"{server.ipv4} lladdr {server.mac} dev eth0")
+        requester.send(b"request")
+
+    send_request("02:aa:00:00:00:01")
+    responder.recv(100)
+    fleet.kill_controllers()
+    send_request("02:aa:00:00:00:02")
+    assert select.select([responder], [], [], 2)[0] == [responder]
