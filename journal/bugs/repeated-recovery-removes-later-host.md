@@ -6,6 +6,6 @@ Status: fixed. Severity 1. Found by an independent model tester of the fixes to 
 
 **Cause:** The file counted as current. A file without a revision is never checked at all.
 
-**Fix:** `apply` refuses any file that lacks a connected host which reports its ports and has VMs. `evict` removes such a host.
+**Fix:** `apply` refuses any file that lacks a connected host which reports its ports and has VMs. `evict` removes such a host. A recovery with an eviction also counts as an edit after its own export, whose repetition would add that host again.
 
 **Test:** `tests/regression/operator/repeated-recovery-removes-later-host.py`.

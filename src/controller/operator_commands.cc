@@ -650,9 +650,12 @@ ChangeResult decide_request(const api::ChangeRequest& request, const HostDirecto
     record.set_is_edit(request.has_edit());
     if (const schema::InventoryEdit& edit = request.edit();
         edit.has_replace() && decision.state.lost_revision != 0) {
-      record.set_recovered_revision(edit.replace().has_version()
+      // An eviction is an edit after the file, which a repetition of this request would undo.
+      const bool has_eviction = std::ranges::any_of(
+          decision.state.held_ports, [](const auto& entry) { return entry.second.is_evicted(); });
+      record.set_recovered_revision(edit.replace().has_version() && !has_eviction
                                         ? edit.replace().version().revision()
-                                        : decision.state.lost_revision);
+                                        : decision.state.lost_revision + (has_eviction ? 1 : 0));
     }
     record.set_confirms_store(request.has_confirm_store());
     if (request.has_set_stage()) {

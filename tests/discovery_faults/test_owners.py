@@ -89,3 +89,29 @@ def test_recovery_takes_the_adoption_record_from_the_host(fleet):
     apply_stale_export(fleet)
     state = get_host_state(fleet)
     assert state["is_managed"] and state["is_adopted"]
+
+
+def test_repeated_recovery_does_not_undo_its_eviction(fleet):
+    _, dead_host = create_joined_hosts(fleet, 2)
+    adopt_fleet(fleet)
+    save_snapshot(fleet)
+    fleet.run_overlayctl("network", "add", "shop", "--vni=7", "--wait")
+    text = fleet.run_overlayctl("export").stdout
+    dead_host.agent.kill()
+    dead_host.stop_daemon()
+    restore_snapshot(fleet)
+    wait_until(lambda: '"is_inventory_stale":true' in fleet.run_overlayctl(
+        "--json", "status", check=False).stdout, "the controller asks for an inventory")
+    fleet.run_overlayctl("evict", dead_host.name)
+    fleet.apply_text(text)
+    assert fleet.apply_text(text, check=False).returncode == 3
+    assert get_host_state(fleet)["name"] == "h1"
+
+
+def test_finalize_passes_between_hosts_that_share_no_network(fleet):
+    """Of 7 hosts without VMs, each has only its 4 witnesses in its tables."""
+    create_joined_hosts(fleet, 7)
+    fleet.run_overlayctl("--timeout=100", "rollout", "start", "--to=contracted", "--bake=0s",
+                         "--canary=7", "--skip-preflight", "--wait")
+    fleet.run_overlayctl("finalize", "--wait")
+    assert fleet.get_status()["is_finalized"]
