@@ -11,7 +11,9 @@
 #include <random>
 
 #include "adopt/adoption.h"
+#include "adopt/boot_gate.h"
 #include "adopt/refusal_error.h"
+#include "bridge/adoption_record.h"
 #include "bridge/port_vlans.h"
 #include "common/system_error.h"
 #include "wire/format.h"
@@ -101,6 +103,7 @@ Agent::Agent(std::string host_name, daemon::ControllerConfig controller, SyncOpt
                    }}) {
   if (port_options) {
     port_watch_.emplace(host_name_, *port_options);
+    runtime_directory_ = port_options->runtime_directory;
   }
 }
 
@@ -323,6 +326,14 @@ void Agent::send_status(bool is_forced) {
   }
 }
 
+void Agent::follow_owner(bool is_adopted) {
+  // A host that was added as managed adopts itself, without the take-over that enables the gate.
+  is_adopted = is_adopted && port_watch_ && bridge::find_linked_state_directory(runtime_directory_);
+  if (!std::exchange(was_adopted_, is_adopted) && is_adopted) {
+    set_boot_gate_enabled(runtime_directory_, true);
+  }
+}
+
 bool Agent::update_entries() {
   if (runner_) {
     runner_->refresh_owner();
@@ -330,6 +341,7 @@ bool Agent::update_entries() {
   try {
     // This check spares an adopted host the view of its tables.
     const std::optional<SyncResult> result = is_daemon_owner() ? std::nullopt : apply_tables();
+    follow_owner(/*is_adopted=*/!result);
     if (!result) {
       status_.Clear();
       set_revisions(status_, tables_.get_revision());

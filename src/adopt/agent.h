@@ -48,6 +48,7 @@ class Agent {
   schema::Hello make_hello();
   /// Applies the tables to the kernel and reports the result, as HostSync::apply_view().
   std::optional<SyncResult> apply_tables();
+  void follow_owner(bool is_adopted);
   /// Returns false if overlayd has the traffic.
   bool update_entries();
   void update_ports();
@@ -67,6 +68,9 @@ class Agent {
   bridge::LinkMonitor link_monitor_;
   FdbMonitor fdb_monitor_;
   std::optional<PortWatch> port_watch_;
+  /// That of overlayd, if there is a `port_watch_`.
+  std::filesystem::path runtime_directory_;
+  bool was_adopted_ = false;
   Clock::time_point check_time_;
   /// When the entries are to follow `tables_`. time_point::max() if they have.
   Clock::time_point pass_time_ = Clock::time_point::max();

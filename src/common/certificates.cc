@@ -105,10 +105,20 @@ Identity create_authority() {
 
 Identity load_authority(const std::filesystem::path& key_path,
                         const std::filesystem::path& certificate_path) {
-  Identity authority = {read_key(key_path), read_certificate(certificate_path)};
-  check_openssl(X509_check_private_key(authority.certificate.get(), authority.key.get()),
-                "match ca.key with the first certificate in ca.pem");
-  return authority;
+  Identity authority = {read_key(key_path)};
+  const std::string text = read_file(certificate_path);
+  const Buffer buffer = open_bytes(text);
+  // During a rotation, the file has the certificates of both authorities.
+  while (X509* certificate = PEM_read_bio_X509(buffer.get(), nullptr, nullptr, nullptr)) {
+    authority.certificate.reset(certificate);
+    if (X509_check_private_key(certificate, authority.key.get()) == 1) {
+      ERR_clear_error();
+      return authority;
+    }
+  }
+  ERR_clear_error();
+  throw std::runtime_error(fmt::format("{} has no certificate for the key {}",
+                                       certificate_path.string(), key_path.string()));
 }
 
 Certificate issue_certificate(const Identity& authority, const Key& key,

@@ -30,7 +30,7 @@ std::string generate_secret();
 Key generate_key();
 /// A distinct subject lets two authorities share one ca.pem during a rotation.
 Identity create_authority();
-/// Checks that the key belongs to the first certificate of the file.
+/// Selects the file's certificate to which the key belongs. Throws std::runtime_error if none.
 Identity load_authority(const std::filesystem::path& key_path,
                         const std::filesystem::path& certificate_path);
 

@@ -28,6 +28,20 @@ const std::vector<std::string_view> kVerdictNames = {"deny", "allow"};
 /// A comment, so that release 0.4.0 reads an export too.
 constexpr std::string_view kExportMarker = "# exported at revision ";
 constexpr std::string_view kHistorySeparator = " of history ";
+/// The exports of release 0.5.0 and earlier have neither line.
+constexpr std::string_view kExportOpening = "# exported at full length only with its closing line";
+constexpr std::string_view kExportClosing = "# exported at full length: this is the closing line";
+
+/// A file that ends between two lines is still valid TOML, and would remove the missing entries.
+void check_export_is_complete(std::string_view text, const std::string& file_name) {
+  if (text.find(kExportOpening) != std::string_view::npos &&
+      text.rfind(kExportClosing) == std::string_view::npos) {
+    throw common::InputError(fmt::format(
+        "{}: the export is truncated, because it lacks the line '{}'; if you have removed its last "
+        "entries on purpose, append that line",
+        file_name, kExportClosing));
+  }
+}
 
 void read_export_version(std::string_view text, const std::string& file_name,
                          schema::InventorySpec& spec) {
@@ -176,8 +190,8 @@ void append_vm(std::string& text, const schema::VmSpec& spec, const TagNames& na
 std::string format_entries(const schema::InventorySpec& spec, const TagNames& names) {
   std::string text = fmt::format("version = {}", kFileVersion);
   if (spec.has_version()) {
-    text += fmt::format("\n{}{}{}{:016x}", kExportMarker, spec.version().revision(),
-                        kHistorySeparator, spec.version().history_id());
+    text += fmt::format("\n{}{}{}{:016x}\n{}", kExportMarker, spec.version().revision(),
+                        kHistorySeparator, spec.version().history_id(), kExportOpening);
   }
   text += "\n" + format_tag_names(spec.tag_names());
   for (const schema::Host& host : spec.hosts()) {
@@ -188,6 +202,9 @@ std::string format_entries(const schema::InventorySpec& spec, const TagNames& na
   }
   for (const schema::VmSpec& vm : spec.vms()) {
     append_vm(text, vm, names);
+  }
+  if (spec.has_version()) {
+    text += fmt::format("{}\n", kExportClosing);
   }
   return text;
 }
@@ -208,6 +225,7 @@ InventoryFile parse_inventory_file(const std::filesystem::path& path) {
 }
 
 InventoryFile parse_inventory(std::string_view text, const std::string& file_name) {
+  check_export_is_complete(text, file_name);
   const toml::table document = common::parse_toml(text, file_name);
   TomlReader root(document);
   root.get_integer<uint32_t>("version", kFileVersion, kFileVersion, kFileVersion);

@@ -11,6 +11,28 @@ std::string normalize_inventory(std::string_view text) {
   return format_inventory(parse_inventory(text, "sample.toml").spec);
 }
 
+TEST(InventoryFileTest, ExportThatIsTruncatedAtAnyByteListsNoHostOrIsRefused) {
+  schema::InventorySpec spec = parse_inventory(R"(
+    host = [{name = "a", address = "192.0.2.1"}, {name = "b", address = "192.0.2.2"}]
+    network = [{name = "n", vni = 1, default = "deny"}])",
+                                               "sample.toml")
+                                   .spec;
+  spec.mutable_version()->set_revision(7);
+  const std::string text = format_inventory(spec);
+  for (size_t size = 0; size + 1 < text.size(); ++size) {
+    int host_count = 0;
+    try {
+      host_count = parse_inventory(text.substr(0, size), "sample.toml").spec.hosts_size();
+    } catch (const common::InputError&) {
+      continue;
+    }
+    EXPECT_EQ(host_count, 0) << text.substr(0, size);
+  }
+  EXPECT_EQ(parse_inventory(text + "[[network]]\nname = 'm'\nvni = 2\n", "sample.toml")
+                .spec.networks_size(),
+            2);
+}
+
 TEST(InventoryFileTest, SpellingsOfOneInventoryAreEqual) {
   const std::string expected = normalize_inventory(kSampleInventory);
   EXPECT_EQ(normalize_inventory(expected), expected);

@@ -149,6 +149,7 @@ void FleetService::add_host(const api::JoinRequest& request, bool may_exist) {
   std::optional<uint32_t> listed_address;
   bool is_repeat = false;
   bool has_added_host = false;
+  bool is_above_switched = false;
   replica_.synchronize();
   replica_.read_state([&](const FleetState& state) {
     if (const inventory::HostEntry* entry = state.inventory.find_host(host.name())) {
@@ -156,6 +157,7 @@ void FleetService::add_host(const api::JoinRequest& request, bool may_exist) {
     }
     const schema::RequestRecord* record = state.requests.find_record(request_id);
     is_repeat = record != nullptr;
+    is_above_switched = state.rollout.fleet_target > schema::STAGE_SWITCHED;
     has_added_host = is_repeat && record->response().is_changed();
   });
 
@@ -163,7 +165,15 @@ void FleetService::add_host(const api::JoinRequest& request, bool may_exist) {
   const auto make_change = [&] {
     return replica_.make_change(change, "join token", Clock::now() + kChangeTimeout).is_changed();
   };
-  if (!listed_address) {
+  if (!listed_address && is_above_switched) {
+    inventory::reject_entry(
+        "host", host.name(),
+        fmt::format("a new host cannot be unmanaged while the fleet is above stage switched; run "
+                    "'overlayctl host add {0} --address {1} --reports-ports', and use a token from "
+                    "'overlayctl host token --host {0}'",
+                    host.name(), common::format_ipv4(host.address())),
+        RequestError::kRefused);
+  } else if (!listed_address) {
     // The record of an earlier join says nothing of a host that has been removed since.
     change.set_request_id(is_repeat ? 0 : request_id);
     *change.mutable_edit()->mutable_add()->add_hosts() = host;
