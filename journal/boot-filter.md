@@ -16,6 +16,9 @@ Under that name, the first transaction of any release's `overlayd` replaces it, 
 
 The saved rules decide. A rule that was added while the host was down is not confirmed, and `--wait` has not returned for it.
 
+A first version let a waiting `overlayd` open what the filter had closed: a network's bridge without its VXLAN device, and after a crash any new bridge with one.
+Its own table now keeps the rules on VXLAN devices until it knows its VMs, and it blocks the recorded bridges.
+
 **Costs, all only until `overlayd` starts:**
 
 - A port of one of the host's own bridges loses its first broadcast, which is what shows that the bridge has no VXLAN device.

@@ -45,6 +45,7 @@ class OtherBridges {
 
   /// While it is false, admit_ports() takes no port to be known for later calls.
   void set_vms_known(bool are_vms_known) { are_vms_known_ = are_vms_known; }
+  bool are_vms_known() const { return are_vms_known_; }
   /// Release 0.4.0 has recorded the bridges without adopted VMs by name. The next round
   /// takes their ports to be known.
   void import_bridge_names(std::set<std::string> names) { imported_names_ = std::move(names); }

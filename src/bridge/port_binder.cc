@@ -298,6 +298,7 @@ void PortBinder::attach_ports(const Group& group) {
 
 void PortBinder::write_filter(std::span<const Link> all_links) {
   filter_contents_.opens_new_bridges = !separated_vms_.exist;
+  filter_contents_.are_vms_known = other_bridges_.are_vms_known();
   filter_contents_.fragment_mask_seed = get_fragment_mask_seed(all_links);
   try {
     if (steering_.get_owner() == kOwnerDaemon) {

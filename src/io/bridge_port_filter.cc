@@ -176,7 +176,42 @@ void add_reused_ifindex_rules(Batch& batch) {
   }
 }
 
-void add_forward_rules(Batch& batch, bool can_match_bridge) {
+void put_vxlan_match(nl_msg* message, uint32_t meta_key) {
+  const std::string kind = make_key("vxlan");
+  put_meta_load(message, meta_key);
+  put_comparison(message, NFT_CMP_EQ, std::as_bytes(std::span(kind)));
+}
+
+/// Drops the frames of each VXLAN device that overlayd has not listed. A port that floods to one
+/// enters kNewPorts, so that its flood does not open it.
+void add_vxlan_device_rules(Batch& batch) {
+  for (const bool is_output : {true, false}) {
+    batch.add_rule(NFPROTO_BRIDGE, "forward", [&](nl_msg* message) {
+      put_vxlan_match(message, is_output ? NFT_META_OIFKIND : NFT_META_IIFKIND);
+      put_set_expression(message, {is_output ? kOutputPort : kInputPort, kIsNotIn, kOpenPorts});
+      put_set_expression(message, {is_output ? kInputPort : kOutputPort, kAddTo, kNewPorts});
+      put_verdict(message, NF_DROP);
+    });
+  }
+  // A flood does not list the device.
+  batch.add_rule(NFPROTO_BRIDGE, kInputChain, [](nl_msg* message) {
+    put_vxlan_match(message, NFT_META_IIFKIND);
+    put_verdict(message, NF_ACCEPT);
+  });
+}
+
+/// A bridge gives a frame to the host after it has flooded it. An attached port's copy has then put
+/// the sender into kNewPorts.
+void add_input_rule(Batch& batch) {
+  add_set_rule(batch, kInputChain,
+               {{kDestinationMac, kIsIn, kFloodMacs},
+                {kInputPort, kIsNotIn, kAttachedPorts},
+                {kInputPort, kIsNotIn, kNewPorts},
+                {kInputPort, kAddTo, kOpenPorts}},
+               NFT_CONTINUE);
+}
+
+void add_port_rules(Batch& batch, bool can_match_bridge, bool are_vms_known) {
   const auto add_rule = [&](std::initializer_list<SetExpression> expressions, int verdict) {
     add_set_rule(batch, "forward", expressions, verdict);
   };
@@ -188,6 +223,9 @@ void add_forward_rules(Batch& batch, bool can_match_bridge) {
   add_rule({is_to_attached, {kInputPort, kAddTo, kNewPorts}}, NF_ACCEPT);
   add_rule({is_from_attached, {kOutputPort, kAddTo, kNewPorts}}, NFT_CONTINUE);
   add_rule({{kOutputPort, kIsNotIn, kAttachedPorts}, is_from_attached}, NF_DROP);
+  if (!are_vms_known) {
+    add_vxlan_device_rules(batch);
+  }
   if (can_match_bridge) {
     add_rule({{kBridge, kIsIn, kAdoptedBridges}}, NF_DROP);
     add_rule({{kBridge, kIsIn, kOpenBridges}}, NF_ACCEPT);
@@ -210,36 +248,10 @@ void add_forward_rules(Batch& batch, bool can_match_bridge) {
     add_rule({{open_port, kIsIn, kOpenPorts}, {port, kAddTo, kOpenPorts}}, NF_ACCEPT);
   }
   add_rule({{kInputPort, kIsNotIn, kOpenPorts}, {kOutputPort, kIsNotIn, kOpenPorts}}, NF_DROP);
+  add_input_rule(batch);
 }
 
-/// A bridge gives a frame to the host after it has flooded it. An attached port's copy has then put
-/// the sender into kNewPorts.
-void add_input_chain(Batch& batch) {
-  batch.add_chain(NFPROTO_BRIDGE, kInputChain, Hook{NF_BR_LOCAL_IN, 0});
-  add_set_rule(batch, kInputChain,
-               {{kDestinationMac, kIsIn, kFloodMacs},
-                {kInputPort, kIsNotIn, kAttachedPorts},
-                {kInputPort, kIsNotIn, kNewPorts},
-                {kInputPort, kAddTo, kOpenPorts}},
-               NFT_CONTINUE);
-}
-
-/// Drops the frames of every VXLAN device. A port that floods to one enters kNewPorts, so that its
-/// flood does not open it.
-void add_vxlan_device_rules(Batch& batch) {
-  const std::string kind = make_key("vxlan");
-  for (const auto& side :
-       {std::pair(NFT_META_OIFKIND, kInputPort), std::pair(NFT_META_IIFKIND, kOutputPort)}) {
-    batch.add_rule(NFPROTO_BRIDGE, "forward", [&](nl_msg* message) {
-      put_meta_load(message, side.first);
-      put_comparison(message, NFT_CMP_EQ, std::as_bytes(std::span(kind)));
-      put_set_expression(message, {side.second, kAddTo, kNewPorts});
-      put_verdict(message, NF_DROP);
-    });
-  }
-}
-
-/// Replaces the bridge table with one whose forward chain has no rule on ports yet.
+/// Replaces the bridge table with one whose chains have no rule on ports yet.
 void reset_bridge_table(Batch& batch, const Contents& contents) {
   reset_adopted_table(batch, NFPROTO_BRIDGE);
   for (const Set& set : {kAdoptedBridges, kAttachedPorts, kNewPorts, kOpenBridges, kOpenPorts,
@@ -249,7 +261,7 @@ void reset_bridge_table(Batch& batch, const Contents& contents) {
   }
   write_elements(batch, {}, contents);
   add_forward_hooks(batch);
-  add_input_chain(batch);
+  batch.add_chain(NFPROTO_BRIDGE, kInputChain, Hook{NF_BR_LOCAL_IN, 0});
 }
 
 }  // namespace
@@ -330,7 +342,8 @@ void BridgePortFilter::write_tables(const Contents& contents) {
     return;
   }
   const std::optional<Contents> previous = std::exchange(contents_, std::nullopt);
-  if (previous && previous->fragment_mask_seed == contents.fragment_mask_seed) {
+  if (previous && previous->fragment_mask_seed == contents.fragment_mask_seed &&
+      previous->are_vms_known == contents.are_vms_known) {
     Batch batch(kAdoptedTableName);
     write_elements(batch, *previous, contents);
     // It fails if a flush has come in between.
@@ -341,7 +354,7 @@ void BridgePortFilter::write_tables(const Contents& contents) {
   }
   replace_tables([&](Batch& batch) {
     reset_bridge_table(batch, contents);
-    add_forward_rules(batch, can_match_bridge_);
+    add_port_rules(batch, can_match_bridge_, contents.are_vms_known);
     add_fragment_mask_table(batch, contents.fragment_mask_seed);
   });
   contents_ = contents;
@@ -356,8 +369,7 @@ void BridgePortFilter::write_boot_table(const Contents& contents, bool has_netwo
     } else if (!has_network_with_rules) {
       add_set_rule(batch, "forward", {}, NF_ACCEPT);
     }
-    add_vxlan_device_rules(batch);
-    add_forward_rules(batch, can_match_bridge_);
+    add_port_rules(batch, can_match_bridge_, /*are_vms_known=*/false);
   });
 }
 

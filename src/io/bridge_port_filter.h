@@ -35,6 +35,8 @@ class BridgePortFilter {
     std::set<int> admitted_ifindexes;
     /// A bridge that is created later is open.
     bool opens_new_bridges = true;
+    /// While it is false, a VXLAN device forwards only if it is attached or in `open_ifindexes`.
+    bool are_vms_known = true;
     FragmentMaskSeed fragment_mask_seed = {};
 
     bool operator==(const Contents&) const = default;

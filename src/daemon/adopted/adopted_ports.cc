@@ -203,6 +203,11 @@ void AdoptedPorts::open_classifier() {
     if (record_) {
       classifier_->binder.get_other_bridges().import_bridge_names(record_->foreign_bridge_names);
     }
+    if (record_ && is_new) {
+      for (const auto& [vni, name] : record_->bridge_names) {
+        classifier_->binder.invalidate_network(vni);
+      }
+    }
   }
   if (!classifier_) {
     redirect_.reset();
@@ -593,8 +598,15 @@ void AdoptedPorts::bind_ports(Classifier& classifier,
         classifier.leaving_guests.follow_tables(classifier.steering, links, bound.ifindexes),
         std::back_inserter(problems));
   } else if (classifier.is_new) {
-    // After a reboot, no guest may send before its rules are known.
-    binder.bind_changed_ports(links, [](uint32_t) { return std::nullopt; });
+    // After a reboot, no guest may send before its rules are known, even if its bridge has no VXLAN
+    // device yet.
+    binder.bind_changed_ports(links, [&](uint32_t vni) {
+      std::optional<bridge::AdoptedNetwork> network;
+      if (record_ && record_->bridge_names.contains(vni)) {
+        network.emplace().bridge_name = record_->bridge_names.at(vni);
+      }
+      return network;
+    });
     // Without VMs, every port would be named as one that matches none.
     if (binder.has_failure()) {
       std::ranges::move(binder.list_problems(), std::back_inserter(problems));

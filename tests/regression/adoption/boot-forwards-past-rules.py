@@ -3,8 +3,9 @@
 
 The guests start after `overlayd gate`, which has a configuration with a misspelled key. VNI 100 has
 the rules, and VNI 300 is new to the host. The guests of the host's own bridge must reach each
-other, and on Debian's kernel so must those of VNI 200, which has no rules. In the next boot the
-state directory is empty, and the kernel must forward once the host is marked as unmanaged.
+other, and on Debian's kernel so must those of VNI 200, which has no rules. In the second boot,
+overlayd waits for a controller and then crashes. In the third, the state directory is empty, and
+the kernel must forward once the host is marked as unmanaged.
 With --control, the host is handed back before each boot, and all frames must arrive.
 """
 
@@ -12,7 +13,8 @@ import itertools
 import shutil
 
 from adoption_setup import AdoptionFleet, TapGuest, format_network, format_vm
-from harness import BROADCAST_MAC, count_delivered, debian_kernel, run_scenario, wait_for_delivery
+from harness import (BROADCAST_MAC, count_delivered, debian_kernel, poll_until, run_scenario,
+                     wait_for_delivery, wait_until)
 
 
 def create_guests(host, vni, indexes=(1, 2)):
@@ -72,7 +74,20 @@ def check_boots(fleet, is_control):
     host.start_daemon()
     wait_for_delivery(guests[0], guests[2])
 
+    host.reboot_kernel()
+    fleet.stop_controller()
+    host.start_daemon(waits=False)
+    wait_until(lambda: "adopted_bridges" in host.run_shell("nft list ruleset"),
+               "overlayd has written its table")
+    host.run_shell("ip link add br100 up type bridge mcast_snooping 0")
+    guests = create_guests(host, 100)
+    poll_until(lambda: "br100" in host.run_shell("nft list set bridge overlayd adopted_bridges"), 5)
+    check_count("VNI 100 without a controller and a VXLAN device", guests, False)
     host.kill_daemon()
+    check_count("VNI 300 after a crash without a controller",
+                create_network(host, peer, 300)[1:] + remote_guests[300], False)
+    fleet.start_controller()
+
     shutil.rmtree(host.state_directory)
     boot_host()
     guests = create_network(host, peer, 100) + remote_guests[100]
