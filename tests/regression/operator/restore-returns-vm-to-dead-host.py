@@ -26,6 +26,8 @@ def run_test(fleet, is_control):
         fleet.run_overlayctl("evict", third.name, "--wait", "--skip-absent")
     receiver = LinuxGuest(second, mac=old_guest.mac)
     fleet.wait_for_vm(receiver)
+    # The inventory has the VM's new host before h1's tables do.
+    sender.wait_for_ping(receiver.ipv4)
     stream = DatagramStream(sender, receiver, frames_per_second=100)
     stream.wait_for_progress()
 
