@@ -29,6 +29,13 @@ protocol::MoveEvidence collect_evidence(const FleetState& state, const HostSessi
   const uint64_t revision = move != nullptr ? move->revision() : host.required_revision;
   protocol::MoveEvidence evidence = {sessions.get_move_progress(
       host.host.unmanaged() ? get_agent_key(host.host.name()) : host.host.name(), vm, revision)};
+  // During an owner change, the process that sees the arrival is not the one that is listed.
+  if (vm.next_host_address() != 0 && protocol::is_unordered_move(vm)) {
+    for (const std::string& key : {host.host.name(), get_agent_key(host.host.name())}) {
+      evidence.progress =
+          std::max(evidence.progress, sessions.get_move_progress(key, vm, revision));
+    }
+  }
   if (host.host.unmanaged() && vm.next_host_address() == 0) {
     evidence.progress = schema::MOVE_PROGRESS_GRANTED;
   }

@@ -194,6 +194,14 @@ def test_move_without_a_version_ends_once_every_host_has_drained(cluster):
     cluster.run_ctl("wait", "--moves")
 
 
+def test_overlayd_reports_an_arrival_while_its_host_is_listed_as_unmanaged(cluster):
+    cluster.run_ctl("host", "unmanage", "h3", "--wait")
+    cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
+    wait_until(lambda: cluster.hosts["h3"].find_vm("p1"))
+    cluster.hosts["h3"].report_move("p1", "arrived")
+    wait_until(lambda: get_locations(cluster, "h2", "p1")[0] == 3)
+
+
 def test_each_host_of_a_move_gets_its_own_interface_name(cluster):
     for name, host, mac in [("a", "h1", "060000000001"), ("b", "h3", "060000000002")]:
         cluster.run_ctl("vm", "add", name, "--network", "pair", "--host", host, "--mac", mac,
