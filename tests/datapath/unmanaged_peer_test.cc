@@ -281,6 +281,38 @@ INSTANTIATE_TEST_SUITE_P(Delays, LaggingTables,
                          ::testing::Combine(::testing::Values(0, 1000, 8000),
                                             ::testing::Values(0, 1000, 8000), ::testing::Bool()));
 
+/// The parameter is whether the new host's tables have the arrival.
+class UnlistedRelay : public UnmanagedPeer, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(UnlistedRelay, DirectFramesWaitForTheLastRelayedOnes) {
+  migrate_guest();
+  advance_time(50ms);
+  ASSERT_TRUE(protocol::advance_move(entry, {get_progress()}));
+  protocol::await_acknowledgements(entry, get_address(kOldHost), revision + 1);
+  const schema::TableUpdate arrival = make_update();
+  fleet.get_engine(kOldHost).apply_tables(arrival);
+  if (GetParam()) {
+    fleet.get_engine(kNewHost).apply_tables(arrival);
+  }
+  advance_time(6s);
+  for (const protocol::RelayEvidence& evidence :
+       {protocol::RelayEvidence{.has_timed_out = true}, {.is_applied = true}}) {
+    ASSERT_TRUE(protocol::advance_relay(entry, evidence));
+    fleet.get_engine(kOldHost).apply_tables(make_update());
+  }
+  advance_time(1s);
+  ASSERT_EQ(get_progress(), schema::MOVE_PROGRESS_RETIRED);
+  fleet.get_link(kOldHost, kNewHost).delays = {10ms, 10ms};
+  for (int round = 0; round < 4; ++round) {
+    send_stream(new_port.mac, {kOldHost});
+  }
+  send_stream(new_port.mac, {kNewHost});
+  advance_time(100ms);
+  expect_all_delivered();
+}
+
+INSTANTIATE_TEST_SUITE_P(HasArrival, UnlistedRelay, ::testing::Bool());
+
 class RetiredOldHost : public UnmanagedPeer {
  protected:
   RetiredOldHost() {

@@ -156,6 +156,11 @@ void UnmanagedSenders::start_drain(const InboundStreamKey& key, const Vm& vm, St
   if (key.way == InboundWay::kUnicast || key.way == InboundWay::kBroadcast) {
     const std::vector<wire::Ipv4Address>& hosts = vm.placement.get_relay_hosts();
     stream.undrained_hosts.insert(hosts.begin(), hosts.end());
+    // The tables of a retired old host can list it as a relay host before this host's do.
+    if (const protocol::Location& listed = vm.placement.get_listed(); !has_old_host(&vm)) {
+      stream.undrained_hosts.insert({listed.host, listed.previous_host});
+      stream.undrained_hosts.erase(0);
+    }
     stream.undrained_hosts.erase(moves_.get_address());
   }
   stream.request_time = now;
