@@ -1,9 +1,12 @@
 """Inventory changes and the tables that hosts receive."""
 import copy
+import subprocess
 import time
 
 import pytest
 from harness import wait_until
+from mock_host import MockHost
+from schema import host_api_pb2
 
 ADD_VM = ["vm", "add", "new", "--network", "pair", "--host", "h3", "--mac", "0200.0000.00aa"]
 FIFTEEN_TAGS = list(range(15))
@@ -194,12 +197,31 @@ def test_move_without_a_version_ends_once_every_host_has_drained(cluster):
     cluster.run_ctl("wait", "--moves")
 
 
+class SilentAgent(MockHost):
+    """Is connected, and reports no arrival."""
+
+    def make_hello(self, incarnation):
+        message = super().make_hello(incarnation)
+        message.hello.agent_mode = host_api_pb2.AGENT_MODE_CONTINUOUS
+        return message
+
+    def _handle_message(self, message):
+        pass
+
+
 def test_overlayd_reports_an_arrival_while_its_host_is_listed_as_unmanaged(cluster):
     cluster.run_ctl("host", "unmanage", "h3", "--wait")
-    cluster.run_ctl("vm", "move", "p1", "h3", "--wait")
-    wait_until(lambda: cluster.hosts["h3"].find_vm("p1"))
-    cluster.hosts["h3"].report_move("p1", "arrived")
-    wait_until(lambda: get_locations(cluster, "h2", "p1")[0] == 3)
+    host = cluster.hosts["h3"]
+    agent = SilentAgent(cluster, "h3", "192.0.2.3", host.endpoints).start()
+    try:
+        # The move is refused until the controller knows of the agent.
+        command = cluster.make_ctl_command("vm", "move", "p1", "h3")
+        wait_until(lambda: subprocess.run(**command, capture_output=True).returncode == 0)
+        wait_until(lambda: host.find_vm("p1"))
+        host.report_move("p1", "arrived")
+        wait_until(lambda: get_locations(cluster, "h2", "p1")[0] == 3)
+    finally:
+        agent.stop()
 
 
 def test_each_host_of_a_move_gets_its_own_interface_name(cluster):
