@@ -11,7 +11,8 @@ Status: fixed, except for the cases below. Severity 2. Found by an independent m
 **A race in that fix** failed the test in a loaded CI run: overlayd overwrote an MTU that was set between its listing and its own change. It now leaves a device that is down and its bridge
 alone. For one that is up, it reads the replaced MTU from the link notifications, because rtnetlink has no compare-and-swap.
 
-**What remains**, by reading: overlayd cannot tell the operator's change of a running device with `dev` from one that follows the lower device. It also overwrites a bridge's own MTU that is set
-during the three requests that fix it. Setting the MTUs before the device is up avoids both.
+**A running device with `dev`** lost the operator's MTU, because overlayd took every lower value for an earlier limit of the lower device. It now compares the value with the limit that it has recorded.
+
+**What remains**, by reading: overlayd overwrites a bridge's own MTU that is set during the three requests that fix it. Setting the MTUs before the device is up avoids that.
 
 **Tests:** `tests/regression/adoption/late-vxlan-mtu-drops-frames.py`, `TunnelMtuTest`.

@@ -882,6 +882,7 @@ void PortBinder::attach_tunnel(const VxlanNetwork& network, std::span<const Link
     return found != devices_.end() ? found->second : SteeringDevice{};
   };
   const uint32_t raised_from_mtu = get_entry(tunnel).original_mtu;
+  const uint32_t previous_limit = get_entry(tunnel).tunnel_ifindex;
   const uint32_t max_mtu = get_max_tunnel_mtu(tunnel, links);
   const uint32_t vni = network.vlan != 0 ? kAnyVni : network.vni;
   SteeringDevice device{.role = kRoleTunnel, .vni = vni, .original_mtu = raised_from_mtu};
@@ -896,8 +897,9 @@ void PortBinder::attach_tunnel(const VxlanNetwork& network, std::span<const Link
   }
   const bool has_lower_device = max_mtu < tunnel.max_mtu;
   const auto record_mtu = [&](uint32_t mtu) {
-    // A device that follows the MTU of its lower device keeps its first value.
-    if (mtu < max_mtu && (!has_lower_device || (raised_from_mtu == 0 && tunnel.is_up))) {
+    // The MTU that an earlier limit of the lower device allowed is not the operator's.
+    if (mtu < max_mtu &&
+        (!has_lower_device || (tunnel.is_up && (raised_from_mtu == 0 || mtu != previous_limit)))) {
       record_failure(network.bridge,
                      [&] { follow_tunnel_mtu(netlink_, network, device.original_mtu, mtu); });
       device.original_mtu = mtu;

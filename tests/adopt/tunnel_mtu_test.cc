@@ -46,6 +46,21 @@ TEST_F(TunnelMtuTest, MtuThatIsSetAfterTheListingIsKept) {
   expect_operator_mtu(1550);
 }
 
+TEST_F(TunnelMtuTest, RunningDeviceWithALowerDeviceKeepsOnlyTheOperatorsMtu) {
+  run_shell(R"(
+    ip link add eth0 mtu 2000 type veth
+    ip link delete vx7
+    ip link add vx7 up master br7 mtu 1500 type vxlan id 7 dstport 4789 dev eth0)");
+  for (const char* command : {"true", "ip link set vx7 mtu 1600", "ip link set eth0 mtu 3000"}) {
+    run_shell(command);
+    bind_ports(netlink_.list_links());
+  }
+  EXPECT_EQ(get_mtu("br7"), 1600);
+  EXPECT_EQ(get_mtu("vx7"), 2950);
+  bridge::restore_tunnel_mtus(netlink_, steering_);
+  EXPECT_EQ(get_mtu("vx7"), 1600);
+}
+
 TEST_F(TunnelMtuTest, ExchangeNeverHidesAConcurrentChange) {
   const Link tunnel = netlink_.get_link("vx7");
   Netlink operator_netlink;
