@@ -28,7 +28,7 @@ PACKAGES = """linux-image-6.12-cloud-amd64 systemd-sysv udev dbus ethtool iprout
     kmod nftables iptables ifupdown libvirt-daemon-system libvirt-clients qemu-system-x86 procps
     python3 tcpdump libabsl20220623 libbpf1 libc-ares2 libcpp-httplib0.11 libfmt9 libgrpc++1.51
     libnl-route-3-200 libprometheus-cpp-core1.0 libprotobuf32 libpugixml1v5 libre2-9 libsodium23
-    libspdlog1.10 libtomlplusplus3 libxxhash0""".split()
+    libspdlog1.10 libtomlplusplus3 libxxhash0 libyaml-cpp0.7""".split()
 IMAGE_FILES = {
     "etc/hostname": "h1\n",
     "etc/hosts": "127.0.0.1 localhost h1\n",
