@@ -130,14 +130,20 @@ std::vector<std::string> MigrationQueueManager::follow_tables(bridge::Steering& 
       problems.push_back(
           fmt::format("cannot change the queue length of port {}: {}", link.name, error.what()));
     }
+    if (is_identified && !is_leaving) {
+      exited_vms_.erase(key);
+    }
     if (is_leaving && link.has_carrier) {
       Guest& guest = guests_[link.ifindex] =
           previous ? std::move(previous.mapped()) : open_guest(key, link);
+      if (exited_vms_.contains(key) && vm->second.host_address() == address) {
+        follow_restart(guest, link, steering.get_slots()[device->slot]);
+      }
       if (!guest.has_left) {
         read_shapers(link, links, guest);
       }
       guest.has_left =
-          bridge::load_shared(steering.get_slots()[device->slot].location) != bridge::kLocal;
+          bridge::load_shared(steering.get_slots()[device->slot].location) < bridge::kArrived;
       port->second.port->set_guest_queues(guest.queues);
       leaving_vms.insert(key);
       if (!guest.error.empty()) {
@@ -151,6 +157,7 @@ std::vector<std::string> MigrationQueueManager::follow_tables(bridge::Steering& 
       entry.port->set_guest_queues({});
     }
   }
+  std::erase_if(exited_vms_, [&](datapath::VmKey key) { return !ports.contains(key); });
   host_.inherited_guest_queues.clear();
   std::erase_if(host_.guest_queues, [](const auto& entry) { return entry.second.expired(); });
   std::erase_if(raised_queues_,
@@ -304,6 +311,21 @@ std::optional<uint64_t> MigrationQueueManager::get_shaper_backlog(int ifindex, c
   return packet_count;
 }
 
+void MigrationQueueManager::follow_restart(Guest& guest, const bridge::Link& link,
+                                           bridge::SteeringSlot& slot) {
+  if (!guest.queues) {
+    // The carrier may be that of the previous guest, so a failure is no problem to report.
+    guest = open_guest(guest.vm, link);
+    guest.error.clear();
+  }
+  if (guest.queues && !guest.release_time) {
+    exited_vms_.erase(guest.vm);
+    // As the classifier does at the guest's first frame.
+    bridge::GuestLocation expected = bridge::kArriving;
+    std::atomic_ref(slot.location).compare_exchange_strong(expected, bridge::kArrived);
+  }
+}
+
 void MigrationQueueManager::watch_exit(Guest& guest) {
   const pid_t pid = guest.queues->get_holder_pid();
   if (pid == 0 || (guest.exit_watch && guest.exit_watch->pid == pid)) {
@@ -358,6 +380,9 @@ void MigrationQueueManager::release_exited_guests() {
       if (guest.queues->is_open_in_other_process()) {
         watch_exit(guest);
         continue;
+      }
+      if (!guest.has_left) {
+        exited_vms_.insert(guest.vm);
       }
       leave_bridge(guest.vm);
       guest.has_left = true;

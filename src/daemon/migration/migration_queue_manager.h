@@ -79,6 +79,8 @@ class MigrationQueueManager {
   void restore_oldest_queue(bridge::Steering& steering, std::span<const bridge::Link> links);
   bool set_queue_length(bridge::Steering& steering, int ifindex, uint32_t length);
   Guest open_guest(datapath::VmKey vm, const bridge::Link& link);
+  /// Returns the port to the bridge if another hypervisor process has opened its persistent device.
+  void follow_restart(Guest& guest, const bridge::Link& link, bridge::SteeringSlot& slot);
   /// Runs release_exited_guests() as soon as the process that has the guest's device open exits.
   void watch_exit(Guest& guest);
   /// Makes further frames for the guest wait in its port's queue.
@@ -111,6 +113,8 @@ class MigrationQueueManager {
   /// By the ifindex of the TAP device.
   std::map<int, Arrival> arrivals_;
   std::map<int, Guest> guests_;
+  /// The leaving VMs that a hypervisor's exit, and not an arrival, has taken off their bridges.
+  std::set<datapath::VmKey> exited_vms_;
   std::map<int, RaisedQueue> raised_queues_;
   std::unique_ptr<bridge::PortQueues> port_queues_;
   EventLoop::Timer timer_;
