@@ -28,6 +28,7 @@ const DomainInterface* find_domain(const HostEvidence& evidence, const Link& por
 }
 
 std::vector<bridge::PortEvidence> collect_evidence(const VxlanNetwork& network,
+                                                   const bridge::InterfaceByMac& known_vms,
                                                    const HostEvidence& evidence) {
   std::vector<bridge::PortEvidence> ports =
       bridge::collect_evidence(network.guest_ports, network.fdb_entries);
@@ -55,13 +56,20 @@ std::vector<bridge::PortEvidence> collect_evidence(const VxlanNetwork& network,
                confirmed != evidence.confirmed_macs.end()) {
       port.current_mac = confirmed->second;
     }
-    // A guest keeps its first address, unless it then sends from the one that it was assigned.
-    if (port.current_mac != 0) {
-      std::erase_if(port.source_macs,
-                    [&](uint64_t mac) { return bridge::get_port_address(mac) != link.mac; });
-      if (port.source_macs.empty()) {
-        port.source_macs = {port.current_mac};
-      }
+    // A guest keeps the address of its VM. It leaves a shared one only for the address that a
+    // hypervisor or an operator has given its port.
+    if (known_vms.contains(port.current_mac)) {
+      const bool is_shared = evidence.shared_vms.contains({network.vni, port.current_mac});
+      std::erase_if(port.source_macs, [&](uint64_t mac) {
+        const auto vm = known_vms.find(mac);
+        return !is_shared || mac == port.current_mac ||
+               (bridge::get_port_address(mac) != link.mac &&
+                (vm == known_vms.end() || vm->second != link.name));
+      });
+    }
+    if (port.current_mac != 0 &&
+        (port.source_macs.empty() || port.source_macs.contains(port.current_mac))) {
+      port.source_macs = {port.current_mac};
     }
   }
   return ports;
@@ -122,7 +130,7 @@ void select_mac(const VxlanNetwork& network, const bridge::InterfaceByMac& known
                 DiscoveredPort& port) {
   const Link& link = *port.link;
   // A match by the mark is only the agent's earlier conclusion.
-  if (bridge::read_port_mark(link, bridge::PortMark::kGuestAddress) != 0 &&
+  if (bridge::read_port_mark(link, bridge::PortMark::kGuestAddress) == port.mac && port.mac != 0 &&
       !source_macs.contains(port.mac)) {
     const auto vm = std::ranges::find_if(known_vms, [&](const auto& entry) {
       return bridge::get_port_address(entry.first) == link.mac;
@@ -145,7 +153,8 @@ void select_mac(const VxlanNetwork& network, const bridge::InterfaceByMac& known
 std::vector<DiscoveredPort> discover_ports(const VxlanNetwork& network,
                                            const bridge::InterfaceByMac& known_vms,
                                            const HostEvidence& evidence) {
-  const std::vector<bridge::PortEvidence> port_evidence = collect_evidence(network, evidence);
+  const std::vector<bridge::PortEvidence> port_evidence =
+      collect_evidence(network, known_vms, evidence);
   std::map<int, uint64_t> known_macs =
       bridge::identify_ports(port_evidence, known_vms, /*has_tag_rules=*/false);
   std::vector<DiscoveredPort> ports;

@@ -44,6 +44,8 @@ struct HostEvidence {
   /// udev, too, gives some ports an address that begins with fe. `import` asks the operator
   /// instead.
   bool accepts_any_port_address = false;
+  /// The VNI and MAC of each known VM with inventory::has_shared_address().
+  std::set<std::pair<uint32_t, uint64_t>> shared_vms = {};
 };
 
 /// Returns an entry for each guest port of `network`. `known_vms` are the inventory's VMs of that

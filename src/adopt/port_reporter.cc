@@ -90,6 +90,12 @@ schema::ReportedPort make_port(uint32_t vni, const DiscoveredPort& discovered) {
   port.mutable_vm()->set_mac(discovered.mac);
   port.set_guest_mtu(discovered.guest_mtu);
   port.set_is_assigned(discovered.is_assigned);
+  if (bridge::get_port_address(discovered.mac) != discovered.link->mac &&
+      (!discovered.is_assigned ||
+       discovered.mac == bridge::make_placeholder_address(*discovered.link)) &&
+      bridge::has_derived_address(*discovered.link)) {
+    port.set_port_mac(discovered.link->mac);
+  }
   port.set_guest_location(find_guest_location(discovered));
   if (bridge::get_port_address(discovered.mac) != discovered.link->mac &&
       inventory::is_valid_name(discovered.link->name)) {
@@ -270,7 +276,13 @@ bool PortReporter::add_port(Scan& scan, uint32_t vni, const DiscoveredPort& foun
 /// standby router sends nothing before it has had an ARP request.
 bool PortReporter::needs_placeholder(Scan& scan, uint32_t vni, const DiscoveredPort& found) {
   const Link& link = *found.link;
-  if (found.is_assigned || found.is_leftover) {
+  // A guest that claims another entry may be one whose tags deny those broadcasts.
+  const bool is_refused =
+      scan.find_local_vm(vni, found.mac) != nullptr ||
+      std::ranges::any_of(scan.answer.refusals(), [&](const schema::PortAnswer::Refusal& refusal) {
+        return refusal.vm().vni() == vni && refusal.vm().mac() == found.mac;
+      });
+  if (found.is_assigned || found.is_leftover || is_refused) {
     return false;
   }
   if (bridge::read_port_mark(link, bridge::PortMark::kGuestAddress) ==
@@ -405,6 +417,13 @@ schema::PortReport PortReporter::make_report(const daemon::TableSet& tables,
   incus_instances_.add_interfaces(evidence.domains);
   incus_migrations.update_interfaces(evidence.domains);
   read_classifier(scan);
+  for (const auto& [vni, interfaces] : scan.known_vms) {
+    for (const auto& [mac, interface] : interfaces) {
+      if (inventory::has_shared_address(tables.get_vms().at({vni, mac}))) {
+        evidence.shared_vms.emplace(vni, mac);
+      }
+    }
+  }
 
   silent_ifindexes_.clear();
   placeholder_times_.clear();

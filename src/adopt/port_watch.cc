@@ -26,8 +26,8 @@ PortWatch::Clock::time_point PortWatch::get_deadline() const {
 }
 
 void PortWatch::on_answer(const schema::PortAnswer& answer) {
-  // Those two lists decide the ports' marks and the next report.
-  is_scan_due_ |= !answer.standby_vms().empty() || !answer.armed_vms().empty();
+  // It decides the ports' marks and the next report.
+  is_scan_due_ |= answer.ByteSizeLong() != 0;
   answer_ = answer;
 }
 

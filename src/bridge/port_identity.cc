@@ -24,7 +24,16 @@ enum Rank : uint8_t { kName, kSource, kCurrent, kNameAndSource, kPortAddress };
 std::optional<Rank> rank_evidence(const PortEvidence& port, uint64_t mac, const InterfaceByMac& vms,
                                   bool has_tag_rules) {
   if (const uint64_t marked_mac = read_port_mark(*port.link, PortMark::kGuestAddress)) {
-    return marked_mac == mac ? std::optional(kPortAddress) : std::nullopt;
+    // A placeholder stands only for a port to which no other entry points.
+    const bool is_superseded =
+        marked_mac == make_placeholder_address(*port.link) &&
+        std::ranges::any_of(vms, [&](const auto& vm) {
+          return vm.first != marked_mac &&
+                 (vm.second == port.link->name || get_port_address(vm.first) == port.link->mac);
+        });
+    if (!is_superseded || marked_mac == mac) {
+      return marked_mac == mac && !is_superseded ? std::optional(kPortAddress) : std::nullopt;
+    }
   }
   const auto address_match_count = std::ranges::count_if(
       vms, [&](const auto& vm) { return get_port_address(vm.first) == port.link->mac; });
@@ -79,7 +88,8 @@ std::map<int, uint64_t> identify_ports(std::span<const PortEvidence> ports,
   for (const PortEvidence& port : ports) {
     for (const auto& [mac, interface] : vms) {
       if (mac != port.current_mac && interface != port.link->name &&
-          !is_assigned_address(*port.link, mac) && !port.source_macs.contains(mac)) {
+          get_port_address(mac) != port.link->mac && !is_assigned_address(*port.link, mac) &&
+          !port.source_macs.contains(mac)) {
         continue;
       }
       if (const std::optional<Rank> rank = rank_evidence(port, mac, vms, has_tag_rules)) {

@@ -390,6 +390,7 @@ class ChangePlanner {
     if (!vm.is_reported()) {
       vm.clear_domain_tags();
       vm.clear_has_chosen_address();
+      vm.clear_is_contested();
     }
     const schema::Vm* current = inventory_.find_vm(vm.name());
     if (is_recovery_ || current == nullptr || !is_equal(*current, vm)) {
@@ -571,7 +572,7 @@ class ChangePlanner {
                             "network", spec.network(), vm)
                    .vni());
     if (const schema::Vm* reported = find_replaced_report(vm)) {
-      check_declared_port(*reported, vm);
+      check_declared_port(*reported, vm, listed_host.address());
     }
     const schema::Host& host = select_host(listed_host, vm);
     copy_placement({}, vm);
@@ -677,6 +678,12 @@ class ChangePlanner {
   }
 
   void declare_vm(schema::Vm vm) {
+    if (vm.has_chosen_address() && vm.is_contested()) {
+      reject_entry("vm", vm.name(),
+                   "guests of several hosts have chosen its address; declare one of them with "
+                   "'overlayctl vm add --port adopted', its --host and its --interface",
+                   RequestError::kRefused);
+    }
     if (vm.has_chosen_address() && vm.interface().empty()) {
       reject_entry("vm", vm.name(),
                    "its guest has chosen its address, so a declared entry needs the name of its "

@@ -71,7 +71,15 @@ void check_reported_vm_unedited(const Inventory& inventory, const schema::Vm& li
   }
 }
 
-void check_declared_port(const schema::Vm& reported, const schema::Vm& declared) {
+void check_declared_port(const schema::Vm& reported, const schema::Vm& declared,
+                         uint32_t declared_host_address) {
+  if (reported.has_chosen_address() && get_final_location(reported) != declared_host_address) {
+    reject_entry("vm", declared.name(),
+                 fmt::format("a guest of another host has chosen its mac, as vm '{}'; if that is "
+                             "its guest, name that host",
+                             reported.name()),
+                 RequestError::kRefused);
+  }
   if (reported.interface().empty() && reported.has_chosen_address()) {
     reject_entry("vm", declared.name(),
                  fmt::format("its mac is in use by the guest of vm '{}', which has chosen it",

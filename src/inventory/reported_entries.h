@@ -31,6 +31,7 @@ void check_reported_vm_unedited(const Inventory& inventory, const schema::Vm& li
 
 /// Rejects `declared`, which is to replace `reported`, unless the hypervisor or the operator says
 /// that they have the same port. Otherwise a guest could get its tags by a choice of address.
-void check_declared_port(const schema::Vm& reported, const schema::Vm& declared);
+void check_declared_port(const schema::Vm& reported, const schema::Vm& declared,
+                         uint32_t declared_host_address);
 
 }  // namespace overlay::inventory

@@ -49,6 +49,9 @@ class PortPlanner {
     if (!is_listed_here && is_absent()) {
       return {};
     }
+    if (!is_listed_here) {
+      check_port_address();
+    }
     if (vm_ == nullptr) {
       return awaits_guest() ? PortStep{PortStep::kAwaitingGuest} : add_vm();
     }
@@ -87,6 +90,18 @@ class PortPlanner {
 
   const schema::Network& get_network() const {
     return inventory_.find_network(port_.vm().vni())->network;
+  }
+
+  /// A guest must not escape its entry by sending from another address first.
+  void check_port_address() const {
+    constexpr uint64_t kFirstByteUnit = uint64_t{1} << 40;
+    for (uint64_t first_byte = 0; port_.port_mac() != 0 && first_byte < 256; first_byte += 2) {
+      const schema::Vm* vm = inventory_.find_vm(
+          port_.vm().vni(), first_byte * kFirstByteUnit + port_.port_mac() % kFirstByteUnit);
+      if (vm != nullptr && vm != vm_) {
+        refuse_port(fmt::format("the port's own address is that of vm '{}'", vm->name()));
+      }
+    }
   }
 
   void check_identity(uint32_t listed_address) const {
@@ -214,10 +229,11 @@ class PortPlanner {
       }
     }
     // A paused or idle guest sends no frame that would show its arrival. A host that is only cut
-    // off from the controllers may still run it.
+    // off from the controllers may still run it, and so may one whose move an operator has armed.
     if (port_.guest_location() == schema::GUEST_LOCATION_HERE
             ? has_owner_gone()
-            : !awaits_guest() && vm_->port_state() == schema::PORT_STATE_ABSENT) {
+            : is_move_reported() && !awaits_guest() &&
+                  vm_->port_state() == schema::PORT_STATE_ABSENT) {
       schema::InventoryChange change;
       add_move_step(inventory_, *vm_, {schema::MOVE_PROGRESS_ARRIVED}, revision_, change);
       return make_step(std::move(change));
@@ -243,6 +259,7 @@ class PortPlanner {
       // Another guest with the same address gets none of the VM's connections.
       if (inventory::has_shared_address(moved)) {
         moved.clear_origin_host_address();
+        moved.set_is_contested(moved.is_contested() || (is_cold && !has_owner_gone()));
       }
     }
     for (schema::Move& move : *change.mutable_moves()) {
