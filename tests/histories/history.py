@@ -48,7 +48,7 @@ class History:
         return result.returncode
 
     def run_overlayctl(self, *arguments):
-        """Returns the exit status. During a fault, a wait may never end, so its timeout is short."""
+        """Returns the exit status. The timeout is short during a fault, as a wait may not end."""
         arguments = (f"--timeout={8 if self.has_fault else 90}", *map(str, arguments))
         result = self.fleet.run_overlayctl(*arguments, check=False, timeout_s=300)
         return self.record_result(f"overlayctl {' '.join(arguments)}", result)
@@ -74,7 +74,8 @@ class History:
         guests = self.list_guests()
         owners = {host: self.expected_owners.get(host) or host.get_owner() for host in self.hosts}
         deliveries = measure_deliveries(guests)
-        adopted_hosts = {host for host, owner in self.expected_owners.items() if owner == "overlayd"}
+        adopted_hosts = {host for host in self.hosts
+                         if self.expected_owners.get(host) == "overlayd"}
         forbidden = {(sender, receiver, kind) for sender, receiver, kind in deliveries
                      if sender.vni != receiver.vni
                      or (receiver.host in adopted_hosts and self._is_denied(sender, receiver))}
@@ -94,7 +95,8 @@ class History:
         deadline = time.monotonic() + CONVERGENCE_TIMEOUT_S
         while missing := self.find_missing_deliveries():
             require(time.monotonic() < deadline,
-                    f"frames are lost after {CONVERGENCE_TIMEOUT_S} s: {format_deliveries(missing)}")
+                    f"after {CONVERGENCE_TIMEOUT_S} s, these are lost: "
+                    + format_deliveries(missing))
 
     def _find_status_mismatches(self):
         states = {state["name"]: state for state in self.fleet.get_status()["hosts"]}

@@ -11,12 +11,13 @@ from pathlib import Path
 TESTS_DIRECTORY = Path(__file__).resolve().parents[1]
 sys.path += [str(TESTS_DIRECTORY), str(TESTS_DIRECTORY / "platforms")]
 
-import cloud_operations
-import faults
-import operator_commands
-import test_layouts
-from harness import Fleet, Host, get_fleet_directory, run_isolated, set_wait_defaults
-from history import VNIS, History, InvariantViolation
+import cloud_operations  # noqa: E402
+import faults  # noqa: E402
+import operator_commands  # noqa: E402
+import test_layouts  # noqa: E402
+from harness import (Fleet, Host, get_fleet_directory, run_isolated,  # noqa: E402
+                     set_wait_defaults)
+from history import VNIS, History, InvariantViolation  # noqa: E402
 
 PLATFORMS = {
     "neutron-multicast": test_layouts.NeutronMulticast,
