@@ -8,7 +8,9 @@ Status: fixed. Severity 1. Found by a model tester in the role of an operator.
 `take-over` refuses such a host even with `--force`, because it would cut off the guests.
 
 **Remains:** If the bridge is created with the device while `overlayd` runs, `overlayd` blocks its guests when it sees them. A bridge that was open before its VM entered the inventory forwards until the tables arrive.
-Until then the host cannot tell it from the bridge of another overlay, and `vm add --wait` has not returned. Blocking every such bridge without the alias `overlay-host-bridge` would cut off
-those overlays' guests at an upgrade, and was not tried. `open-port-8472-precedes-tables.sh` is an expected failure for this.
+Until then the host cannot tell it from the bridge of another overlay, and `vm add --wait` has not returned.
+
+**Failed attempt:** `overlayd` blocked every bridge with a tunnel device and without the alias `overlay-host-bridge`. No denied frame then passed. But the guests of another overlay, with an unrelated VNI,
+lost their network, as they would at an upgrade. `open-port-8472-precedes-tables.sh` is an expected failure for this.
 
 **Tests:** `tests/regression/platforms/forced-port-8472-finalizes.sh` and `late-port-8472-bypasses-rules.sh`.
