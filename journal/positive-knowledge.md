@@ -1,7 +1,7 @@
 # Shortcuts only on positive knowledge
 
 Path selection listed the filters that it knew, and took the bypass for all others. Testers found six kinds that it skipped. Now a shortcut needs every part that it skips to be
-listed and understood. `tests/regression/public_reports/drop-at-every-hook.py` adds 52 drops in turn, under the packaged user, and its control shows that each applies under kernel VXLAN.
+listed and understood. `tests/regression/public_reports/drop-at-every-hook.py` adds 53 drops in turn, under the packaged user, and its control shows that each applies under kernel VXLAN.
 
 ## Listing netfilter's hooks
 

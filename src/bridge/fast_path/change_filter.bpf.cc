@@ -1,6 +1,7 @@
 // Filters of netlink sockets. Linux runs them in the process that changes a device or a rule,
 // before its request returns, so the shortcuts end even if overlayd reads the notification much
 // later.
+#include <linux/if_bridge.h>
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
@@ -105,9 +106,55 @@ extern "C" [[gnu::section("socket")]] int overlay_ipsec(__sk_buff* /*skb*/) {
   return kKeepMessage;
 }
 
+/// Returns the offset of the payload of the first attribute `type` from `offset` on, or 0.
+extern "C" [[gnu::noinline]] uint32_t overlay_find_attribute(__sk_buff* skb, uint32_t offset,
+                                                             uint32_t type) {
+  constexpr int kMaxAttributeCount = 64;
+#pragma nounroll
+  for (int count = 0; count < kMaxAttributeCount; ++count) {
+    nlattr attribute;
+    if (load_bytes(skb, offset, &attribute, sizeof attribute) != 0) {
+      break;
+    }
+    if ((attribute.nla_type & NLA_TYPE_MASK) == type) {
+      return offset + sizeof attribute;
+    }
+    offset += NLA_ALIGN(attribute.nla_len);
+  }
+  return 0;
+}
+
+/// Returns 1 for a bridge's report of a port whose state and flags allow the bypass. Its timers
+/// cause such reports without any change.
+extern "C" [[gnu::noinline]] int overlay_is_plain_port(__sk_buff* skb) {
+  struct {
+    nlmsghdr header;
+    ifinfomsg link;
+  } message;
+  load_bytes(skb, 0, &message, sizeof message);
+  // AF_BRIDGE, whose header is the C library's.
+  constexpr uint8_t kBridgeFamily = 7;
+  if (message.header.nlmsg_type != RTM_NEWLINK || message.link.ifi_family != kBridgeFamily) {
+    return 0;
+  }
+  const uint32_t settings_offset = overlay_find_attribute(skb, sizeof message, IFLA_PROTINFO);
+  const auto has_value = [&](uint32_t type, uint8_t expected_value) __attribute__((always_inline)) {
+    const uint32_t offset = overlay_find_attribute(skb, settings_offset, type);
+    uint8_t value;
+    return offset != 0 && load_bytes(skb, offset, &value, 1) == 0 && value == expected_value;
+  };
+  return settings_offset != 0 && has_value(IFLA_BRPORT_STATE, BR_STATE_FORWARDING) &&
+         has_value(IFLA_BRPORT_UNICAST_FLOOD, 1) && has_value(IFLA_BRPORT_LOCKED, 0) &&
+         has_value(IFLA_BRPORT_ISOLATED, 0) && has_value(IFLA_BRPORT_NEIGH_SUPPRESS, 0) &&
+         has_value(IFLA_BRPORT_PROXYARP, 0) && has_value(IFLA_BRPORT_PROXYARP_WIFI, 0);
+}
+
 /// For RTNLGRP_LINK and RTNLGRP_TC. Another socket gets the messages.
 extern "C" [[gnu::section("socket")]] int overlay_devices(__sk_buff* skb) {
   static_assert(offsetof(ifinfomsg, ifi_index) == offsetof(tcmsg, tcm_ifindex));
+  if (overlay_is_plain_port(skb) != 0) {
+    return kDiscardMessage;
+  }
   uint32_t ifindex;
   load_bytes(skb, sizeof(nlmsghdr) + offsetof(ifinfomsg, ifi_index), &ifindex, sizeof ifindex);
   const SteeringDevice* device = find_value(device_map, ifindex);

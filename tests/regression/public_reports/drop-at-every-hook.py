@@ -115,6 +115,10 @@ def list_announced_drops(guest, peer):
             host, f"ip xfrm policy add proto tcp src 0/0 dst 0/0 dir {name}; "
             f"ip xfrm policy setdefault {name} block",
             f"ip xfrm policy setdefault {name} accept; ip xfrm policy flush")
+    yield "isolated ports", SENT, run_commands(host, *(
+        "; ".join(f"bridge link set dev {device} isolated {state}"
+                  for device in (guest.port, host.get_vxlan_name(guest.vni)))
+        for state in ("on", "off")))
     yield "port state", SENT, run_commands(host, f"bridge link set dev {guest.port} state 0",
                                            f"bridge link set dev {guest.port} state 3")
 
