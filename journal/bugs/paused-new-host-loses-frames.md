@@ -11,4 +11,7 @@ The frames for a leaving VM without a port stay in that queue, from which the ne
 
 **Rejected:** Keeping the device until the move's timeout would keep its name from a restarted guest for longer.
 
+**Open:** One of six runs after the fix, at a load average of 149, lost the 124 frames from the guest's stop until 0.26 s after the hypervisor's exit.
+The old host may not have duplicated the descriptors by then. That is not traced.
+
 **Test:** `tests/regression/record/paused-new-host-loses-frames.py`.
