@@ -6,6 +6,7 @@ from harness import BIN_DIRECTORY, TapGuest, wait_until
 from scripted_cloud import get_port_options, wait_for_agents, wait_for_vm
 from test_joining import create_joined_hosts
 from test_restore import apply_stale_export, restore_snapshot, save_snapshot
+from test_rollout import LAYOUT
 
 
 def get_host_state(fleet):
@@ -115,3 +116,17 @@ def test_finalize_passes_between_hosts_that_share_no_network(fleet):
                          "--canary=7", "--skip-preflight", "--wait")
     fleet.run_overlayctl("finalize", "--wait")
     assert fleet.get_status()["is_finalized"]
+
+
+def test_recovery_keeps_the_vxlan_port_of_the_hosts(fleet):
+    (host,) = fleet.create_hosts(1, LAYOUT)
+    host.create_network(100)
+    fleet.apply_inventory()
+    save_snapshot(fleet)
+    fleet.adopt_hosts()
+    restore_snapshot(fleet)
+    wait_until(lambda: '"is_connected":true' in fleet.run_overlayctl(
+        "--json", "status", check=False).stdout, "overlayd has rejoined")
+    apply_stale_export(fleet)
+    assert "vxlan_port = 8472" in fleet.run_overlayctl("export").stdout
+    assert host.get_owner() == "overlayd"

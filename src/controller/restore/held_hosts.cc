@@ -77,6 +77,7 @@ class HostMerger {
         add_later_host(held);
       }
     }
+    keep_vxlan_port();
     for (const auto& [address, process] : state_.unlisted_processes) {
       if (!listed_names_.contains(process.name()) && !is_evicted(state_, process.name())) {
         omitted_names_.insert(process.name());
@@ -115,6 +116,24 @@ class HostMerger {
     }
     if (own.has_adoption()) {
       *host.mutable_adoption() = own.adoption();
+    }
+  }
+
+  /// A take-over since the file was written may have set the fleet's port.
+  void keep_vxlan_port() {
+    const schema::HeldPorts* newest = nullptr;
+    for (const schema::Host& host : spec_.hosts()) {
+      const schema::HeldPorts* held = find_current_tables(state_, host.name());
+      if (held != nullptr && held->host().vxlan_port() != 0 &&
+          held->table_revision() >
+              (newest != nullptr ? newest->table_revision() : file_revision_)) {
+        newest = held;
+      }
+    }
+    if (newest != nullptr) {
+      for (schema::Host& host : *spec_.mutable_hosts()) {
+        host.set_vxlan_port(newest->host().vxlan_port());
+      }
     }
   }
 
