@@ -304,7 +304,10 @@ class PortPlanner {
         port_.guest_location() != schema::GUEST_LOCATION_HERE) {
       return take_vm(/*is_cold=*/false);
     }
-    if (!inventory::has_shared_address(*vm_) || awaits_guest()) {
+    // The destination of a migration under Incus can be reported before its source.
+    const bool may_await_guest =
+        port_.has_domain() && port_.guest_location() != schema::GUEST_LOCATION_HERE;
+    if (!inventory::has_shared_address(*vm_) || awaits_guest() || may_await_guest) {
       refuse_port(fmt::format("vm '{}' still runs on host '{}'", vm_->name(), owner.host.name()));
     }
     if (port_.is_assigned()) {
