@@ -228,6 +228,10 @@ def check_cases(rig, cases, has_fast_path):
             return len(frames) >= len(expected_frames)
 
         wait_until(has_all_frames, f"the frames of '{case.name}' arrive")
+        if case.name == "local source":
+            # A managed sender's frame first waits for tables that could move the VM to that sender.
+            wait_until(lambda: select_counters()["drop_unknown_source"]
+                       > before["drop_unknown_source"], "the frame is dropped")
         expected = {"drop_policy": 0, **case.counters}
         expected["drop_policy"] += 1
         if has_fast_path and case.is_admitted:
