@@ -8,6 +8,16 @@
 #include "inventory/inventory.h"
 
 namespace overlay::adopt {
+namespace {
+
+/// Without domain tags, a report need not wait for the RTNL lock in block_reused_ports().
+bool may_have_domain_tags(const daemon::TableSet& tables) {
+  return !tables.is_loaded() || std::ranges::any_of(tables.get_networks(), [](const auto& entry) {
+    return entry.second.accepts_libvirt_tags();
+  });
+}
+
+}  // namespace
 
 PortWatch::PortWatch(std::string host_name, PortWatchOptions options)
     : host_name_(std::move(host_name)), options_(std::move(options)) {
@@ -59,7 +69,7 @@ std::optional<schema::PortReport> PortWatch::update_report(const daemon::TableSe
   is_scan_due_ |= incus_.consume_changes();
   const bool has_domain_change = domain_monitor_.consume_changes();
   is_scan_due_ |= has_domain_change || reporter_.poll_changes();
-  if (has_domain_change) {
+  if (has_domain_change && may_have_domain_tags(tables)) {
     // For a domain that loses an interface, and for a host without the libvirt hook.
     block_reused_ports(options_.runtime_directory);
   }
