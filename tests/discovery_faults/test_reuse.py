@@ -158,6 +158,8 @@ def run_hook_operation(host, guest, operation):
     (["overlayd", "agent"], "start"),
     (["overlayd", "agent"], "stopped"),
     (["agent"], "start"),
+    pytest.param(["overlayd", "agent"], None, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="without the hook, no process sees the reuse")),
 ])
 def test_reused_tap_device_gets_no_frame_while_overlayd_is_down(fleet, recorder, outages,
                                                                 hook_operation):
@@ -172,7 +174,7 @@ def test_reused_tap_device_gets_no_frame_while_overlayd_is_down(fleet, recorder,
     remove_domain(host, deleted)
     if hook_operation:
         run_hook_operation(host, deleted, hook_operation)
-    else:
+    elif "agent" not in outages:
         wait_until(lambda: "is blocked until overlayd" in host.get_log_path("agent").read_text(),
                    "the agent has blocked the port")
     successor = PersistentTapGuest(host, deleted)
