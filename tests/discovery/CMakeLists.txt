@@ -18,6 +18,10 @@ add_fleet_tests(discovery test_present_reports.py
 add_fleet_tests(discovery test_rollout.py)
 add_fleet_tests(discovery test_libvirt.py test_libvirt_migrates_a_domain_without_the_hook)
 
+# Their fixed timeouts of 2 s and one ping leave no room for other tests' hold on the RTNL lock.
+set_tests_properties(discovery_second_port_does_not_take_a_running_vm
+  discovery_incus_guest_is_reachable_before_its_old_port_is_gone PROPERTIES RUN_SERIAL TRUE)
+
 # It downloads a kernel, and the harness's namespace has no network.
 add_test(NAME discovery_guest_image COMMAND flock ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
   ${PROJECT_SOURCE_DIR}/tests/interop/guest/build-image ${PROJECT_BINARY_DIR}/guest)

@@ -62,7 +62,7 @@ def run_on_debian_kernel(arguments, modules=(), version="6.1", timeout_s=330):
         print(console)
         # With several CPUs, QEMU 7.2 can run a stale translation of code that Linux has patched.
         # Linux then panics at a breakpoint that is no longer in its memory.
-        if not re.search(r"int3: 0000 \[#1\]", console):
+        if "int3: 0000 [#1]" not in console or re.search("exit status|BUG|FAIL|Error", console):
             break
     status = re.search(r"^exit status (\d+)", console, re.MULTILINE)
     if not status:
