@@ -16,7 +16,6 @@ def test_second_port_does_not_take_a_running_vm(fleet):
     duplicate = TapGuest(hosts[2], mac=server.mac)
     write_domain(hosts[2], duplicate, "migration in")
     duplicate.announce_address()
-    wait_for_refusal(hosts[2], "still runs on host 'h1'")
     refusal = run_hook(hosts[2], duplicate, timeout_s=2, check=False)
     assert refusal.returncode == 3 and "still runs on host 'h1'" in refusal.stderr
     stream.wait_for_progress()

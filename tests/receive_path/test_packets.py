@@ -196,7 +196,7 @@ def list_geneve_cases(rig):
     ]
 
 
-def check_cases(rig, cases, has_fast_path):
+def check_cases(rig, cases, has_fast_path, is_from_managed_peer):
     """The first case is an admitted one. A broadcast from its sender follows each case through
     overlayd, and so shows that the case has been handled."""
     (first_packet,) = cases[0].packets
@@ -228,10 +228,10 @@ def check_cases(rig, cases, has_fast_path):
             return len(frames) >= len(expected_frames)
 
         wait_until(has_all_frames, f"the frames of '{case.name}' arrive")
-        if case.name == "local source":
-            # A managed sender's frame first waits for tables that could move the VM to that sender.
+        if case.name == "local source" and is_from_managed_peer:
+            # A managed sender's frame waits 2 s for tables that could move the VM to that sender.
             wait_until(lambda: select_counters()["drop_unknown_source"]
-                       > before["drop_unknown_source"], "the frame is dropped")
+                       > before["drop_unknown_source"], "the frame is dropped", timeout_s=4)
         expected = {"drop_policy": 0, **case.counters}
         expected["drop_policy"] += 1
         if has_fast_path and case.is_admitted:
@@ -244,7 +244,7 @@ def check_cases(rig, cases, has_fast_path):
     assert failures == []
 
 
-def check_all_paths(rig, cases):
+def check_all_paths(rig, cases, is_from_managed_peer=False):
     def wait_for_path(path):
         wait_until(
             lambda: {port.get("path") for port in rig.host.get_status()["ports"]} == {path},
@@ -252,18 +252,18 @@ def check_all_paths(rig, cases):
         )
 
     wait_for_path("bypass")
-    check_cases(rig, cases, has_fast_path=True)
+    check_cases(rig, cases, has_fast_path=True, is_from_managed_peer=is_from_managed_peer)
     rig.host.run_shell(
         "nft 'add table bridge guests; "
         "add chain bridge guests forward { type filter hook forward priority 0; }; "
         "add rule bridge guests forward udp dport 9 drop'"
     )
     wait_for_path("bridged")
-    check_cases(rig, cases, has_fast_path=True)
+    check_cases(rig, cases, has_fast_path=True, is_from_managed_peer=is_from_managed_peer)
     rig.host.write_config("fast_path = false")
     rig.host.hand_over()
     wait_for_path("slow")
-    check_cases(rig, cases, has_fast_path=False)
+    check_cases(rig, cases, has_fast_path=False, is_from_managed_peer=is_from_managed_peer)
 
 
 def test_vxlan_from_an_unmanaged_peer_has_the_same_result_on_every_path(fleet):
@@ -278,4 +278,4 @@ def test_geneve_from_a_managed_peer_has_the_same_result_on_every_path(fleet):
     fleet.roll_out("switched")
     # The sender's lease gives its paths their grants.
     os.write(rig.managed.descriptor, rig.build_frame(rig.managed, (0x88B6, bytes(46))))
-    check_all_paths(rig, list_geneve_cases(rig))
+    check_all_paths(rig, list_geneve_cases(rig), is_from_managed_peer=True)
