@@ -12,3 +12,4 @@ Status: open. Severity 3. It needs an underlay that reorders one flow, or a gues
 The fragment is counted and sampled like any denied frame, so the loss is not silent.
 
 **Test:** `test_fragment_that_overtakes_the_first` in `tests/policy/test_connections.py`, an expected failure.
+It sends the first fragment only once the later one is judged. Without that wait, the datagram arrived in 5 of 30 runs of fb0903a8, and with it in none of 60.

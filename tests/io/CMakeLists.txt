@@ -14,6 +14,8 @@ overlay_add_test(io_load_test SOURCES load_test.cc LIBRARIES io_test_support)
 overlay_add_test(io_testpmd_test SOURCES testpmd_test.cc LIBRARIES io_test_support)
 set_tests_properties(io_kernel_test io_load_test io_testpmd_test
   PROPERTIES LABELS system PROCESSORS 2)
+# It accounts for every packet of a flood, which a busy machine can drop before the product sees it.
+set_tests_properties(io_kernel_test PROPERTIES RUN_SERIAL TRUE)
 
 # These run on Debian's kernel in QEMU, because this machine's may lack the bonding and VLAN drivers.
 function(add_bond_test name filter)

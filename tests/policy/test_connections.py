@@ -392,9 +392,16 @@ def test_fragment_that_overtakes_the_first(fleet):
     addresses = socket.inet_aton(client.ipv4) + socket.inet_aton(server.ipv4)
     with client.enter_namespace():
         sender = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW)
-    for fragment_field, payload in ((2, datagram[16:]), (0x2000, datagram[:16])):
+
+    def send_fragment(fragment_field, payload):
         header = struct.pack("!BBHHHBBH", 0x45, 0, 36, 7, fragment_field, 64, socket.IPPROTO_UDP, 0)
         sender.sendto(header + addresses + payload, (server.ipv4, 0))
+
+    drop_count = get_counter(server.host, "drop_policy")
+    send_fragment(2, datagram[16:])
+    # Otherwise the first fragment can be judged first. A fix would hold this one, and count none.
+    poll_until(lambda: get_counter(server.host, "drop_policy") > drop_count, 1)
+    send_fragment(0x2000, datagram[:16])
     assert select.select([responder], [], [], 1)[0] == [responder]
 
 
